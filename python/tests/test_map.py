@@ -186,6 +186,16 @@ for CUT in (0, 3000):
     assert printed == f"True {len(EVERY)} 1\nTrue {len(EVERY) - 3000} 0\n"
 
 
+def test_a_set_has_one_order_in_all_jobs():
+    names = set("abcdefghijklmnop")
+    assert len(tess.map(lambda _: {tuple(names)}, "tree", reduce=set.union, files_per_job=1).result()) == 1
+
+
+def test_an_empty_list_of_datasets_is_refused():
+    with pytest.raises(tess.UsageError, match="empty"):
+        tess.submit("true", dataset=[])
+
+
 def test_one_jobs_share_is_never_the_result():
     task = tess.map(len, "tree", files_per_job=2)
     assert tess.MapTask(task.reduce_id).result() == len(EVERY)

@@ -13,7 +13,7 @@ import dataclasses, enum, functools, logging, pathlib, threading
 SCALE, TABLE, LOCK, LOG = 1, {"year": 1}, threading.Lock(), logging.getLogger(__name__)
 STREAM = (n for n in range(3))
 class Kind(enum.Enum):
-    DATA = 1
+    DATA = OBSERVED = 1
 @dataclasses.dataclass
 class Cut:
     pt = 20
@@ -65,6 +65,80 @@ def passes(text): return bool(logging.getLogger("q").filter(logging.makeLogRecor
 def fn(): return passes("skip it"), passes("debug"), warnings.formatwarning("a/bcd1")
 def at_home(): return warnings.formatwarning("")
 """,
+    "family.py": """\
+import dataclasses, inspect, sys, typing
+NAMED, MADE, COUNT = {}, [], 0
+class Cut:
+    def __init_subclass__(cls, label): NAMED[label + cls.SUFFIX] = cls
+class Hard(Cut, label="hard"):
+    SUFFIX, PT = "!", 50
+def make(pt):
+    class Made(Cut, label=str(pt)):
+        SUFFIX, PT = "?", pt
+make(1), make(2)
+class Listing(type):
+    ALL = []
+    def __init__(cls, *given): Listing.ALL.append(cls.NAME)
+class Listed(metaclass=Listing):
+    NAME = "base"
+class Sample:
+    def __new__(cls):
+        global COUNT
+        COUNT += 1
+        MADE.append(super().__new__(cls))
+        return MADE[-1]
+FIRST, SECOND, STREAM = Sample(), Sample(), (n for n in range(3))
+@dataclasses.dataclass(slots=True)
+class Point:
+    x: int = 1
+class Pair(typing.NamedTuple):
+    a: int
+def cuts(): return [(cut.__name__, cut.PT) for cut in Cut.__subclasses__()]
+def cut_a(bins=range(3)): return len(bins)
+def members():
+    return [f() for name, f in inspect.getmembers(sys.modules[__name__], inspect.isfunction) if "cut_" in name]
+""",
+    "optional.py": """\
+import os
+class Base:
+    PT = 50
+class Cut(Base):
+    PT = 50 if os.path.exists("gain.txt") else 10
+if not os.path.exists("gain.txt"):
+    class Fallback(Base): pass
+""",
+    "reader.py": "import __main__\ndef pt(name='PT'): return getattr(__main__, name, 10)\n",
+    "year.py": "import os\nos.environ.setdefault('YEAR', '2016')\ndef year(): return os.environ['YEAR']\n",
+    "wanders.py": "import os\nos.chdir('/')\ndef one(): return 1\n",
+    "native.py": "import ctypes\nLIB = ctypes.CDLL('libm.so.6')\nroot = LIB.sqrt\n"
+    "root.argtypes, root.restype = [ctypes.c_double], ctypes.c_double\n",
+    "cpp.py": """\
+import configparser, os, builtins
+def Declare(code): builtins.declared = code
+settings = configparser.ConfigParser()
+settings.read("cpp.ini")
+PT, ETA = settings.getint("cuts", "pt", fallback=10), 2
+PHI = 3
+TOKEN = os.urandom(8).hex()
+def prepare():
+    code = f"{PT} {PHI} {os.environ.get('ERA', 'A')}"
+    builtins.session = TOKEN
+    Declare(code)
+if ETA:
+    len(TOKEN)
+    prepare()
+def fn(): return builtins.declared
+""",
+    "tables.py": """\
+import os, pathlib
+HERE = os.path.dirname(__file__)
+TABLE, BY_NAME = pathlib.Path(__file__).parent / "gain.txt", {"pattern": HERE + "/{}.txt"}
+def fn(): return TABLE.exists(), open(HERE + "/gain.txt").read(), open(BY_NAME["pattern"].format("gain")).read()
+""",
+    "target/theirs.py": "",
+    "target/theirs-1.dist-info/RECORD": "theirs.py,,\n",
+    "target/mine.py": "",
+    "target/ROOT/__init__.py": "",
     "colorsys.py": "def mine(): return 'not the standard one'\n",
 }
 CASES = {
@@ -98,6 +172,22 @@ CASES = {
     "an installed module's name": "import colorsys\nfn = lambda: colorsys.mine()",
     "a module from a path": "import importlib.util as u\nspec = u.spec_from_file_location('m', 'calibration.py')\n"
     "m = u.module_from_spec(spec)\nspec.loader.exec_module(m)\ndef fn():\n    m.GAIN = 9\n    return m.apply(2)",
+    "subclasses": "import family\nfamily.Hard.PT = 70\nfn = family.cuts",
+    "the script's subclass": "import family\nclass Mine(family.Cut, label='mine'):\n    SUFFIX, PT = '', 3\n"
+    "family.make(4)\nfn = lambda: (family.cuts(), list(family.NAMED), family.NAMED['mine'] is Mine)",
+    "a metaclass's registry": "from family import Listed, Listing\nclass Mine(Listed):\n    NAME = 'mine'\n"
+    "fn = lambda: (Mine.NAME, Listing.ALL)",
+    "objects that register themselves": "import family as f\nf.MADE.pop()\n"
+    "fn = lambda: (f.COUNT, f.MADE == [f.FIRST], f.SECOND in f.MADE)",
+    "a member's attribute": "from cuts import Kind\nKind.DATA.lumi = 59\nfn = lambda: Kind.OBSERVED.lumi",
+    "slots and tuples": "from family import Pair, Point\nP = Point(2), Pair(3)\nfn = lambda: (P, Point(), Pair(1))",
+    "a module's own members": "from family import members as fn",
+    "a class that the import made otherwise": "from optional import Cut\nfn = lambda: Cut.PT",
+    "a pickled object": "import family, pickle\nDATA = pickle.dumps(family.Point(5))\nfn = lambda: pickle.loads(DATA)",
+    "the script's setting": "from reader import pt as fn\nPT = 50",
+    "a variable with a default": "import os\nos.environ['YEAR'] = '2018'\nfrom year import year as fn",
+    "a C library": "import native\nfn = lambda: (native.root(4), native.LIB.sqrt(9))",
+    "C++ that is declared alike": "import os\nos.environ['ERA'] = 'B'\nimport cpp\ncpp.PHI = 4\nfn = cpp.fn",
     "classes and sets": "import enum\nclass A: pass\nclass E(enum.Enum):\n    X = 1\nNAMES = SAME = set('abcdefgh')\n"
     "fn = lambda: (A.__name__, E.X, sorted(NAMES), NAMES is SAME)",
 }
@@ -137,6 +227,17 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
     [
         ("import cuts\nfn = lambda: list(cuts.STREAM)", "cuts.STREAM cannot be sent"),
         ("from quiet import at_home as fn", "quiet.HOME was not sent"),
+        (
+            "import cuts, types\nfn = lambda: isinstance(cuts.STREAM, types.GeneratorType) and [*cuts.STREAM]",
+            "cuts.STREAM cannot",
+        ),
+        ("from quiet import *\nfn = lambda: isinstance(passes.__globals__['HOME'], str)", "quiet.HOME was not sent"),
+        (
+            "from optional import Base\nfn = lambda: Base.__subclasses__()",
+            "Base has the subclasses ['Fallback', 'Cut']",
+        ),
+        ("open('cpp.ini', 'w').write('[cuts]\\npt=50')\nfrom cpp import fn", "cpp.PT goes into C++"),
+        ("import reader\nETA = 2\nfn = lambda: reader.pt('eta'.upper()) + 1", "__main__.ETA was not sent"),
         ("import plots\nfn = lambda: plots.draw()", "the job cannot import only_at_home"),
     ],
 )
@@ -154,6 +255,33 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
     print(len(set(pool.map(lambda _: sending.dumps(cuts.Cut)[0], range(32)))))
 """
     assert at_home(tmp_path, script) == "1\n"
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["from random import random as fn", "from numpy.random import normal as fn"],
+)
+def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
+    at_home(tmp_path, script + SEND)
+    assert float(python(tmp_path, RUN)) != float(python(tmp_path, RUN))
+
+
+def test_an_import_leaves_the_job_in_its_folder(tmp_path):
+    at_home(tmp_path, "import os\nhome = os.getcwd()\nfrom wanders import one as fn\nos.chdir(home)" + SEND)
+    assert python(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
+
+
+def test_paths_follow_a_module_that_was_sent(tmp_path):
+    expected = at_home(tmp_path, "from tables import fn" + SEND + "print(fn())")
+    for name in ("tables.py", "gain.txt"):
+        (tmp_path / name).write_text(FILES[name])
+    assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
+
+
+def test_what_is_installed_on_the_path_is_not_own(tmp_path):
+    script = "sys.path.insert(0, 'target')\nimport ROOT, mine, theirs\nfrom tess import modules\n"
+    script += "print(*{'ROOT', 'mine', 'theirs'} & modules.own_imported().keys())"
+    assert at_home(tmp_path, script) == "mine\n"
 
 
 def test_a_seed_at_a_modules_top_does_not_make_jobs_alike(tmp_path):
@@ -187,3 +315,13 @@ def test_what_only_another_function_reads_stays_at_home(tmp_path):
 def test_a_hook_has_a_computed_setting_though_its_module_is_not_held(tmp_path):
     at_home(tmp_path, "from quiet import at_home as fn" + SEND)
     assert python(tmp_path, RUN) == "False\n"
+
+
+@pytest.mark.xfail(reason="nothing records what the import at home gave to an installed package")
+def test_an_import_that_gave_a_package_another_value_is_noticed(tmp_path):
+    module = "import decimal, os\ndecimal.getcontext().prec = 3 if os.path.exists('gain.txt') else 5\n"
+    script = (
+        f"open('mine.py', 'w').write({module!r})\nimport decimal, mine\nfn = lambda: mine and decimal.Decimal(1) / 3"
+    )
+    expected = at_home(tmp_path, script + SEND + "print(fn())")
+    assert (got := python(tmp_path, RUN)) == expected or "RuntimeError" in got

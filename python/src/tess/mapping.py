@@ -22,6 +22,8 @@ RESULT = "result.pickle"
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # Has glibc keep the memory of one chunk's arrays for the next, instead of faulting it in again.
 ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
+# A set of texts then has one order in all jobs, so that their results line up.
+HASHING = {"PYTHONHASHSEED": "0"}
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _sent: dict[int, dict[str, type]] = {}
@@ -127,7 +129,8 @@ def map(
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}"}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
-    given |= {**options, "dataset": dataset, "software": software, "env": {**ALLOCATOR, **options.get("env", {})}}
+    given |= {**options, "dataset": dataset, "software": software}
+    given["env"] = {**ALLOCATOR, **HASHING, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     with tempfile.TemporaryDirectory() as folder:
         classes = parcel.write(Path(folder), fn, reduce, reading)

@@ -1,9 +1,12 @@
 """The user's own modules: finding them at home, and importing them from their sources in a job."""
 
 import dis
+import functools
+import glob
 import importlib.util
 import linecache
 import os
+import re
 import site
 import sys
 import sysconfig
@@ -19,6 +22,7 @@ class Source(NamedTuple):
     """An own module. A folder with no __init__.py has no file."""
 
     file: str | None
+    real_file: str
     text: str
     is_package: bool
     imported: bool
@@ -28,14 +32,24 @@ class Source(NamedTuple):
         return compile(self.text, self.file or "", "exec", dont_inherit=True)
 
 
+@functools.cache
+def _recorded(folder: Path) -> frozenset[str]:
+    """Return the files that `pip install --target` has put in a folder."""
+    records = (record.read_text(errors="replace") for record in folder.glob("*.dist-info/RECORD"))
+    return frozenset(line.partition(",")[0] for record in records for line in record.splitlines())
+
+
 def _installed(path: str) -> bool:
-    places = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
-    return path.startswith(places) or bool({"site-packages", "dist-packages"} & set(Path(path).parts))
+    places = [sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "/cvmfs/"]
+    places += [os.path.join(root, "lib", "") for root in [os.environ.get("ROOTSYS")] if root]
+    if path.startswith(tuple(places)) or {"site-packages", "dist-packages"} & set(Path(path).parts):
+        return True
+    return any(str(Path(path).relative_to(folder)) in _recorded(folder) for folder in Path(path).parents)
 
 
 def is_own(name: str, file: object, folders: Sequence[str]) -> bool:
     """Tell whether a module is not installed, and so will not be where the job runs."""
-    if name.partition(".")[0] in ("tess", "cloudpickle", "__main__", "__mp_main__"):
+    if name.partition(".")[0] in ("tess", "cloudpickle", "__main__", "__mp_main__", "ROOT", "cppyy", "cppyy_backend"):
         return False
     if isinstance(file, str):
         return file.endswith(".py") and not _installed(file)
@@ -80,7 +94,7 @@ def find_source(name: str) -> Source | None:
     if not is_own(name, file, folders):
         return None
     text = _text(Path(file)) if file and os.path.isfile(file) else ""
-    return Source(file, text, bool(folders), name in sys.modules)
+    return Source(file, os.path.realpath(file) if file else "", text, bool(folders), name in sys.modules)
 
 
 def imports(code: CodeType, package: str) -> Iterator[str]:
@@ -113,16 +127,41 @@ class Importer(MetaPathFinder, Loader):
 
     def __init__(self, sources: dict[str, Source]) -> None:
         self._sources = sources
+        self._copies = {name: copy for name in sources if (copy := self._copy(name))}
+        self._roots: dict[str, str] = {}
+        for name, copy in self._copies.items():
+            depth = name.count(".") + sources[name].is_package
+            here = str(Path(copy).absolute().parents[depth])
+            for file in map(Path, (sources[name].file or "", sources[name].real_file)):
+                if depth + 1 < len(file.parents) and str(file.parents[depth]) != here:
+                    self._roots[str(file.parents[depth])] = here
+
+    def _places(self, name: str) -> list[str]:
+        return [os.path.join(entry, *name.split(".")) for entry in sys.path]
+
+    def _copy(self, name: str) -> str | None:
+        """Find a module that was sent, or is in the software, and so has its data files beside it."""
+        source = self._sources[name]
+        files = (
+            Path(place, "__init__.py") if source.is_package else Path(place + ".py") for place in self._places(name)
+        )
+        return next((str(file) for file in files if file.is_file() and _text(file) == source.text), None)
+
+    def moved(self, text: str) -> str:
+        """Return a text as it is, unless it is the path at home of files that are beside a module's copy here."""
+        for home, here in self._roots.items():
+            if text == home or (text.startswith(home + "/") and "\0" not in text):
+                rest = text.removeprefix(home)
+                start = re.split(r"[{*?%[]", rest)[0]  # of a pattern
+                if glob.glob(glob.escape(here + start) + "*"):
+                    return here + rest
+        return text
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
         if name not in self._sources:
             return None
-        source = self._sources[name]
-        places = [os.path.join(entry, *name.split(".")) for entry in sys.path]
-        files = (Path(place, "__init__.py") if source.is_package else Path(place + ".py") for place in places)
-        # A copy that was sent, or is in the software, has the module's data files beside it.
-        same = (str(file) for file in files if file.is_file() and _text(file) == source.text)
-        spec = ModuleSpec(name, self, origin=source.file and next(same, source.file), is_package=source.is_package)
+        source, places = self._sources[name], self._places(name)
+        spec = ModuleSpec(name, self, origin=self._copies.get(name, source.file), is_package=source.is_package)
         spec.has_location = source.file is not None
         if source.is_package:  # its compiled parts may be in the software, or have been sent
             spec.submodule_search_locations = [place for place in places if os.path.isdir(place)]

@@ -6,7 +6,7 @@ import pickle
 from collections.abc import Callable
 from typing import Any
 
-from tess.sending import is_class_maker
+from tess.classes import is_maker
 
 
 class Reader(pickle.Unpickler):
@@ -20,7 +20,7 @@ class Reader(pickle.Unpickler):
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
-        if module.startswith("cloudpickle.") and is_class_maker(name):
+        if module.startswith("cloudpickle.") and is_maker(name):
             return functools.partial(self._begin, found)
         if module.startswith("cloudpickle.") and name == "_class_setstate":
             return lambda made, state: found(made, state) if made in self._new else made

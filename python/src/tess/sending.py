@@ -1,31 +1,37 @@
 """Carries functions to a job with the own modules that they reach, each of which has one set of globals there too.
 
-A job imports such a module from its source, for its effects on other modules, and then gives it the caller's globals.
+A job imports such a module from its source, and then gives it, and the classes that it made, the caller's values.
 Only those that some code names, or that its source spells out, travel. The rest become Absent, so nothing can use a
 value that the caller did not have.
 """
 
+import ctypes
 import functools
 import importlib
 import io
+import os
 import pickle
 import random
 import sys
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from pathlib import PosixPath, PurePosixPath
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import IO, Any, NoReturn
 
 import cloudpickle
 
-from tess import modules, written
+from tess import classes, modules, written
+from tess.effects import Effects
 
 _registering = threading.Lock()  # cloudpickle's list of the modules that go by value is one for all threads
+_kept: list[object] = []  # subclasses, which their base does not keep alive
 _CACHED = type(functools.cache(len))
 _LOCKS = (type(threading.Lock()), type(threading.RLock()))
+_PICKLE_STARTS = tuple(pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1))
 _IMPORTS_OWN = {"__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"}
 # Code that has one of these names may reach any global of its own module, or of one that it holds.
 _OWN_REFLECTION, _REFLECTION = (
@@ -38,14 +44,23 @@ _FUNCTION_STATE = ("__name__", "__qualname__", "__module__", "__doc__", "__defau
 class Absent:
     """Stands for a value that a job cannot have. Any use of it fails with the reason."""
 
-    def __init__(self, reason: str) -> None:
-        self.__dict__["_reason"] = reason
+    def __init__(self, reason: str, kind: type | None = None) -> None:
+        self.__dict__.update(_reason=reason, _kind=kind)
 
     def _fail(self, *_arguments: object, **_options: object) -> NoReturn:
         raise RuntimeError(self.__dict__["_reason"])
 
     __getattr__ = __setattr__ = __call__ = __bool__ = __len__ = __iter__ = __contains__ = __getitem__ = _fail
     __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = __reduce_ex__ = _fail
+
+    def __getattribute__(self, name: str) -> Any:
+        if name == "__class__":  # which isinstance asks for
+            return self.__dict__["_kind"] or self._fail()
+        return super().__getattribute__(name)
+
+
+def _absent(reason: str, kind: type | None = None) -> object:
+    return type(f"<{reason}>", (Absent,), {})(reason, kind)  # a TypeError tells only the class
 
 
 def _installed_module(name: str) -> object:
@@ -65,6 +80,15 @@ def _cell() -> CellType:
 
 def _cached(function: Any, parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
+
+
+def _generator(module: str) -> object:
+    """Return the generator that a module's own functions draw from."""
+    return importlib.import_module(module).shuffle.__self__
+
+
+def _c_function(library: ctypes.CDLL, name: str) -> object:
+    return library[name]
 
 
 def _set_attributes(target: object, attributes: dict[str, object]) -> None:
@@ -93,26 +117,50 @@ class _Reach:
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
+    texts: set[str] = field(default_factory=set)  # its literals
+    classes: dict[int, type] = field(default_factory=dict)  # those that go by value
+    pickles: set[bytes] = field(default_factory=set)
 
     def read(self, code: CodeType, home: str, package: str) -> None:
         for name in modules.imports(code, package):
             while name:
                 self.held.add(name)
                 name = name.rpartition(".")[0]
+        mentions = set(modules.mentions(code))
+        texts = {text for text in written.literals(code) if type(text) is str}
+        self.texts |= texts
+        if mentions & {("modules", False), ("modules", True), ("import_module", False), ("import_module", True)}:
+            self.held |= {text for text in texts if text in sys.modules}
+            if ("__name__", True) in mentions or ("__module__", False) in mentions:
+                self.held.add(home)
         self.modules |= self.held | {home}
-        for name, is_global in modules.mentions(code):
+        for name, is_global in mentions:
             if is_global:
                 self.globals.add((home, name))
             if not is_global or name in _REFLECTION | _OWN_REFLECTION:
                 self.attributes.add(name)
 
+    def note_texts(self, value: object) -> None:
+        self.texts.update(leaf for leaf in written.leaves(value) if type(leaf) is str)
+
+    def add(self, other: "_Reach") -> None:
+        for name, found in vars(other).items():
+            getattr(self, name).update(found)
+
     def has(self, module: str, name: str, value: object) -> bool:
+        if id(value) in self.classes or (issubclass(type(value), type) and self.has_pickled(module, name)):
+            return True
+        if module == "__main__":
+            return name in self.attributes or name in self.texts
         # Hooks that an import installs, and format strings, read settings that no sent code names.
         if module in self.held and (_plain(value) or name == "__getattr__"):
             return True
         if any((module, word) in self.globals for word in (name, *_OWN_REFLECTION)):
             return True
         return module in self.held and not self.attributes.isdisjoint({name, *_REFLECTION, *_OWN_REFLECTION})
+
+    def has_pickled(self, *names: str) -> bool:
+        return any(all(name.encode() in data for name in names) for data in self.pickles)
 
 
 def _constant(value: object) -> bool:
@@ -146,6 +194,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
 
     def persistent_id(self, value: Any) -> object:
         """Write what changes with the session in one way: which equal constants are one object, and a set's order."""
+        if type(value) is bytes and value.startswith(_PICKLE_STARTS) and value.endswith(pickle.STOP):
+            self._reach.pickles.add(value)
         # Other bytes stay apart, since numpy may use them as an array's memory.
         if (type(value) in (str, tuple) and _constant(value)) or (type(value) is bytes and value in self._code_bytes):
             return self._constants.setdefault((type(value), repr(value) if type(value) is tuple else value), value)
@@ -164,16 +214,30 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             cells = tuple(self._cells.setdefault(id(cell), _Cell(cell)) for cell in value.__closure__ or ())
             home = self._homes[id(value.__globals__)]
             self._reach.read(value.__code__, home.__name__, home.__package__ or "")
+            self._reach.note_texts((value.__defaults__, value.__kwdefaults__))
             made = (value.__code__, home.__name__ if self._own.get(home.__name__) is home else home, cells)
             state = {name: getattr(value, name) for name in (*_FUNCTION_STATE, "__annotations__")}
             return _function, made, state, None, None, _set_attributes
         if kind is _CACHED and value.__module__ in (*self._own, "__main__"):
             return _cached, (value.__wrapped__, value.cache_parameters())
+        if kind in (PosixPath, PurePosixPath):  # as one text, which a job can tell for a path
+            return kind, (str(value),)
+        if kind.__name__ in ("Random", "RandomState"):
+            for name in ("random", "numpy.random"):
+                if name in sys.modules and value is _generator(name):
+                    return _generator, (name,)
+        if kind is ctypes.CDLL:
+            functions = {name: item for name, item in vars(value).items() if type(item) is value._FuncPtr}
+            return kind, (value._name,), functions, None, None, _set_attributes
+        if kind.__qualname__ == "CDLL.__init__.<locals>._FuncPtr" and hasattr(value, "__name__"):
+            prototype = {name: getattr(value, name) for name in ("argtypes", "restype", "errcheck")}
+            prototype = {name: item for name, item in prototype.items() if item is not None or name == "restype"}
+            return _c_function, (value._objects["0"], value.__name__), prototype, None, None, _set_attributes
         if kind is CodeType:
             self._reach.read(value, "", "")
             self._code_bytes |= {value.co_code, value.co_linetable, value.co_exceptiontable}
         reduced = super().reducer_override(value)
-        if isinstance(value, type) and isinstance(reduced, tuple) and is_class_maker(reduced[0].__name__):
+        if isinstance(value, type) and isinstance(reduced, tuple) and classes.is_maker(reduced[0].__name__):
             return self._class(value, *reduced)
         return reduced
 
@@ -185,19 +249,21 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._homes[id(vars(module))] = module  # it was loaded from a path, and no import finds it
         return ModuleType, (module.__name__,), dict(_globals(module)), None, None, _set_attributes
 
-    def _class(self, value: type, make: object, arguments: tuple[Any, ...], *rest: object) -> Any:
+    def _class(self, value: type, make: object, arguments: tuple[Any, ...], state: Any, *rest: object) -> Any:
         """Name a class that goes by value, in place of cloudpickle's random id."""
         name = f"{value.__module__}.{value.__qualname__}"
         self._named[name] += 1
         name += f"#{self._named[name]}"
         self._reach.modules.add(value.__module__)
         self.classes[name] = value
-        return make, (*arguments[:-2], name, arguments[-1]), *rest
+        self._reach.classes[id(value)] = value
+        begun = (classes.place(value), make, (*arguments[:-2], name, arguments[-1]))
+        return _begin_class, begun, (state[0], classes.members(value)), *rest
 
 
-def is_class_maker(name: str) -> bool:
-    """Tell cloudpickle's functions that begin a class. The last argument but one of each is the class's id."""
-    return name in ("_make_skeleton_class", "_make_skeleton_enum")
+def _begin_class(_place: object, make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
+    """A job's unpickler has classes.Adopter do this."""
+    return make(*arguments)
 
 
 def _globals(module: ModuleType) -> list[tuple[str, object]]:
@@ -205,12 +271,17 @@ def _globals(module: ModuleType) -> list[tuple[str, object]]:
     return [(k, v) for k, v in vars(module).copy().items() if k not in _IMPORTS_OWN and type(v) not in _LOCKS]
 
 
+@dataclass
 class _Unsendable:
-    def __init__(self, reason: str) -> None:
-        self.reason = reason
+    reason: str
+    kind: str
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return Absent, (self.reason,)
+    def absent(self, imported: object) -> object:
+        return _absent(self.reason, type(imported) if _kind(imported) == self.kind else None)
+
+
+def _kind(value: object) -> str:
+    return f"{type(value).__module__}.{type(value).__qualname__}"
 
 
 @contextmanager
@@ -229,38 +300,68 @@ def _behaviors(own: dict[str, ModuleType]) -> dict[object, object]:
     return {key: item for key, item in registry.items() if getattr(item, "__module__", "") in (*own, "__main__")}
 
 
-def _gather(
-    value: object, own: dict[str, ModuleType]
-) -> tuple[dict[str, modules.Source], dict[tuple[str, str], object]]:
-    """Return the own modules that a value reaches, and those of their globals that it may use."""
-    reach, seen = _Reach(), {""}
-    sources: dict[str, modules.Source] = {}
-    values: dict[tuple[str, str], object] = {}
+@dataclass
+class _Load:
+    """What goes with a value."""
+
+    sources: dict[str, modules.Source] = field(default_factory=dict)
+    values: dict[tuple[str, str], object] = field(default_factory=dict)
+    subclasses: list[tuple[type, list[type]]] = field(default_factory=list)
+    compiled: list[tuple[str, str]] = field(default_factory=list)  # those of the values that imports put in C++
+    environment: dict[str, str] = field(default_factory=dict)
+    script: list[str] = field(default_factory=list)  # its globals, if code has it as the module __main__
+
+
+def _find_sources(reach: _Reach, sources: dict[str, modules.Source], seen: set[str]) -> None:
+    while waiting := reach.modules - seen:
+        seen.add(name := waiting.pop())
+        if source := modules.find_source(name):
+            sources[name], parent = source, name.rpartition(".")[0]
+            package = name if source.is_package else parent
+            reach.modules |= {parent, *modules.imports(source.code(), package)}
+            if not source.imported:
+                reach.read(source.code(), name, package)
+
+
+def _may_compile(value: object) -> bool:
+    """Tell data from the modules, functions and objects of ROOT's that a call of its interpreter names too."""
+    is_roots = type(value).__module__.partition(".")[0] in ("ROOT", "cppyy")
+    return not (is_roots or callable(value) or issubclass(type(value), ModuleType))
+
+
+def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
+    """Find the own modules that a value reaches, and what it may use of them."""
+    reach, seen, load = _Reach(), {""}, _Load()
     _Pickler(io.BytesIO(), own, reach).dump(value)
+    effects, parsed = Effects({}), 0
     while True:
-        while waiting := reach.modules - seen:
-            seen.add(name := waiting.pop())
-            if source := modules.find_source(name):
-                sources[name], parent = source, name.rpartition(".")[0]
-                package = name if source.is_package else parent
-                reach.modules |= {parent, *modules.imports(source.code(), package)}
-                if not source.imported:
-                    reach.read(source.code(), name, package)
-        found = [(name, key, item) for name in sources if name in own for key, item in _globals(own[name])]
-        if not (
-            new := [
-                (name, key, item)
-                for name, key, item in found
-                if (name, key) not in values and reach.has(name, key, item)
-            ]
-        ):
-            return sources, values
+        while "__subclasses__" in reach.attributes and len(load.subclasses) < len(reach.classes):
+            load.subclasses = classes.subclasses(list(reach.classes.values()))
+            _Pickler(io.BytesIO(), own, reach).dump(load.subclasses)
+        reach.modules |= {name for name in own if reach.has_pickled(name)}
+        _find_sources(reach, load.sources, seen)
+        if parsed < len(load.sources):
+            effects, parsed = Effects({name: load.sources[name].text for name in load.sources}), len(load.sources)
+            named = [(name, key) for name, key in effects.compiled_globals() if name in own and key in vars(own[name])]
+            load.compiled = [(name, key) for name, key in named if _may_compile(vars(own[name])[key])]
+            reach.globals.update(load.compiled)
+        found = [(name, key, item) for name in load.sources if name in own for key, item in _globals(own[name])]
+        if "__main__" in reach.held:
+            load.script = [key for key, _ in _globals(sys.modules["__main__"]) if not key.startswith("_")]
+            found += [("__main__", key, vars(sys.modules["__main__"])[key]) for key in load.script]
+        new = [(name, key, item) for name, key, item in found if (name, key) not in load.values]
+        if not (new := [(name, key, item) for name, key, item in new if reach.has(name, key, item)]):
+            break
         for name, key, item in new:
-            values[name, key] = item
+            load.values[name, key] = item
             try:
-                _Pickler(io.BytesIO(), own, reach).dump(item)
+                _Pickler(io.BytesIO(), own, trial := _Reach()).dump(item)
             except Exception as error:  # from any class's __reduce__, and perhaps never used
-                values[name, key] = _Unsendable(f"{name}.{key} cannot be sent to a job: {error}")
+                load.values[name, key] = _Unsendable(f"{name}.{key} cannot be sent to a job: {error}", _kind(item))
+            else:
+                reach.add(trial)
+    load.environment = {name: os.environ[name] for name in sorted(effects.variables(reach.texts) & os.environ.keys())}
+    return load
 
 
 def dumps(value: object) -> tuple[bytes, dict[str, type]]:
@@ -268,18 +369,21 @@ def dumps(value: object) -> tuple[bytes, dict[str, type]]:
     own, out = modules.own_imported(), io.BytesIO()
     last = (value, _behaviors(own))
     with _by_value(own):
-        sources, values = _gather(last, own)
+        load = _gather(last, own)
+        sources, values = load.sources, load.values
         imported = [name for name in own if name in sources]
         for name in imported:
             unnamed = [(key, item) for key, item in _globals(own[name]) if (name, key) not in values]
             values |= {(name, key): item for key, item in written.as_written(own[name], sources[name], unnamed, own)}
         pickler = _Pickler(out, own, _Reach())
-        pickler.dump((dict(sorted(sources.items())), imported, len(values)))
-        for name in imported:  # one at a time, since making a value may run code that needs those before it
-            for key, _ in _globals(own[name]):
+        pickler.dump((dict(sorted(sources.items())), imported, load.environment, load.script, len(values)))
+        for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
+            for key, _ in _globals(sys.modules[name]):
                 if (name, key) in values:
                     pickler.dump((name, key, values[name, key]))
-        pickler.dump(last)
+        order = {id(made): name for name, made in pickler.classes.items()}
+        subclasses = sorted(load.subclasses, key=lambda pair: (order.get(id(pair[0]), ""), repr(pair[0])))
+        pickler.dump((last, subclasses, load.compiled))
     return out.getvalue(), pickler.classes
 
 
@@ -287,69 +391,110 @@ class _Unpickler(pickle.Unpickler):
     def __init__(self, data: bytes) -> None:
         super().__init__(io.BytesIO(data))
         self._sets: dict[int, object] = {}
-        self.classes: dict[str, type] = {}
+        self.adopter = classes.Adopter()
+        self.importer = modules.Importer({})
 
     def persistent_load(self, written: Any) -> object:
         if type(written) is not list:
-            return written
+            return self.importer.moved(written) if type(written) is str else written
         serial, *made = written
         if made:
             self._sets[serial] = made[0](made[1])
         return self._sets[serial]
 
     def find_class(self, module: str, name: str) -> Any:
-        if isinstance(absent := _installed_module(module), Absent):
+        if type(absent := _installed_module(module)) is Absent:
             return absent
         found = super().find_class(module, name)
-        if module.startswith("cloudpickle.") and is_class_maker(name):
-            return lambda *arguments: self.classes.setdefault(arguments[-2], found(*arguments))
-        return found
+        if module.startswith("cloudpickle.") and name == "_class_setstate":
+            return functools.partial(self.adopter.finish, found)
+        return self.adopter.begin if found is _begin_class else found
 
 
-def _import(names: list[str]) -> dict[tuple[str, str], object]:
-    """Import own modules for their effects, and take out of them the globals that this made."""
-    arguments = sys.argv[:]
+def _import(names: list[str], environment: dict[str, str]) -> dict[tuple[str, str], object]:
+    """Import own modules, and return the globals that this made."""
+    arguments, folder = sys.argv[:], os.getcwd()
+    environment = {name: text for name, text in environment.items() if name not in os.environ}
+    os.environ.update(environment)
     for name in names:
         importlib.import_module(name)
     sys.argv[:] = arguments
+    os.chdir(folder)
+    os.environ.update(environment)
     random.seed()  # or a seed at a module's top would give every job the same numbers
     if "numpy.random" in sys.modules:
         sys.modules["numpy.random"].seed()
-    made = {
+    return {
         (name, key): item
         for name in names
         for key, item in _globals(sys.modules[name])
-        if not key.startswith("__") and not isinstance(item, ModuleType)
+        if not key.startswith("__") and not issubclass(type(item), ModuleType)
     }
-    for name, key in made:
-        reason = f"{name}.{key} was not sent to the job, since no code that was sent names it"
-        vars(sys.modules[name])[key] = type(f"<{reason}>", (Absent,), {})(reason)  # a TypeError tells only the class
-    return made
 
 
-def _supersede(module: str, made: object, sent: object) -> None:
+def _supersede(module: str, made: Any, sent: object) -> None:
     """Give the caller's values, or none, to an object that an import here may have handed to an installed package."""
-    if isinstance(made, type) and made.__module__ == module:
+    if issubclass(type(made), type) and made.__module__ == module:
         for key, item in vars(made).copy().items():
             if not key.startswith("_") and not callable(item) and not hasattr(type(item), "__get__"):
                 with suppress(AttributeError, TypeError):  # as an Enum's members are fixed
-                    setattr(made, key, sent if isinstance(sent, Absent) else getattr(sent, key))
+                    setattr(made, key, sent if issubclass(type(sent), Absent) else getattr(sent, key))
     elif type(made) is type(sent) is FunctionType and made.__module__ == module:
         _set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
+
+
+def _same(made: object, sent: object) -> bool:
+    with suppress(Exception):  # from any class's __eq__, as an array's
+        if type(made) is type(sent) and made == sent:
+            return True
+    with suppress(Exception):  # from any class's __reduce__
+        files = io.BytesIO(), io.BytesIO()
+        for file, value in zip(files, (made, sent), strict=True):
+            _Pickler(file, {}, _Reach()).dump(value)
+        return files[0].getvalue() == files[1].getvalue()
+    return False
 
 
 def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     """Set up the own modules in this process, and return the value and the classes that came with it."""
     unpickler = _Unpickler(data)
-    sources, imported, count = unpickler.load()
-    sys.meta_path.insert(0, modules.Importer(sources))
-    made = _import(imported)
+    sources, imported, environment, script, count = unpickler.load()
+    unpickler.importer = modules.Importer(sources)
+    sys.meta_path.insert(0, unpickler.importer)
+    made = _import(imported, {name: unpickler.importer.moved(text) for name, text in environment.items()})
+    sent: dict[tuple[str, str], Any] = {}
+    contents: list[tuple[Any, Any]] = []
     for _ in range(count):
         name, key, item = unpickler.load()
+        if type(item) is _Unsendable:
+            item = item.absent(made.get((name, key)))
+        vars(sys.modules[name])[key] = sent[name, key] = item
+        if type(item) in (list, dict, set):
+            contents.append((item, item.copy()))
+    (value, behaviors), subclasses, compiled = unpickler.load()
+    for item, content in contents:  # an object may have registered itself again as it was made
+        if len(item) != len(content):
+            item.clear()
+            (item.extend if type(item) is list else item.update)(content)
+    for name, key in (*made, *(("__main__", key) for key in script)):
+        if (name, key) not in sent:
+            sent[name, key] = _absent(f"{name}.{key} was not sent to the job, since no code that was sent names it")
+    for (name, key), item in sent.items():
         vars(sys.modules[name])[key] = item
+    for name, key in compiled:
+        item = sent[name, key]
+        if (name, key) in made and not issubclass(type(item), Absent) and not _same(made[name, key], item):
+            raise RuntimeError(
+                f"{name}.{key} goes into C++ at import, and the job's import gave it another value than the caller's: "
+                "put what the import reads in send= or env="
+            )
+    adopted = set(map(id, unpickler.adopter.classes.values()))
     for (name, key), item in made.items():
-        _supersede(name, item, vars(sys.modules[name])[key])
-    value, behaviors = unpickler.load()
+        if id(item) not in adopted:
+            _supersede(name, item, sent[name, key])
+    if subclasses:
+        classes.match_subclasses(subclasses)
     if behaviors:
         importlib.import_module("awkward").behavior.update(behaviors)
-    return value, unpickler.classes
+    _kept.append(subclasses)
+    return value, unpickler.adopter.classes

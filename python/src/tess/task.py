@@ -211,6 +211,8 @@ def _task(task: Task | int) -> Task:
 
 def submit(command: str | Sequence[Word], **options: Unpack[Options]) -> Task:
     """Submit a task as `tess submit` does. A command given as text is split into words, but no shell runs it."""
+    if options.get("dataset") is not None and not _texts("dataset", options["dataset"]):
+        raise UsageError("dataset is an empty list: name one, or leave it out for a task with no inputs")
     return Task(int(run("submit", *flags(options), "--", *_words(command), warn="")))
 
 

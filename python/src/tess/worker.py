@@ -47,7 +47,9 @@ def _map() -> None:
     reader = _Reader(reading)
     for _, output, url, first, last in steps():
         try:
-            _write(Path(output), reduce, (fn(events) for events in reader.chunks(url, int(first), int(last))))
+            _write(
+                Path(output).absolute(), reduce, (fn(events) for events in reader.chunks(url, int(first), int(last)))
+            )
         except Exception:
             print(f"In entries {first} to {last} of {unquote(url.rpartition('/')[2])}:", file=sys.stderr)
             raise

@@ -13,17 +13,17 @@ from typing import Any
 from tess import modules
 
 
-def _leaves(value: Any, depth: int = 10) -> Iterator[Any]:
+def leaves(value: Any, depth: int = 10) -> Iterator[Any]:
     if type(value) in (dict, list, set, frozenset, tuple) and depth > 0:
         for item in [*value, *value.values()] if type(value) is dict else value:
-            yield from _leaves(item, depth - 1)
+            yield from leaves(item, depth - 1)
     else:
         yield value.pattern if type(value) is re.Pattern else value
 
 
-def _literals(code: CodeType) -> Iterator[object]:
-    for leaf in _leaves(code.co_consts):
-        yield from _literals(leaf) if type(leaf) is CodeType else [leaf]
+def literals(code: CodeType) -> Iterator[object]:
+    for leaf in leaves(code.co_consts):
+        yield from literals(leaf) if type(leaf) is CodeType else [leaf]
 
 
 def _standard(value: Any, own: Iterable[str]) -> bool:
@@ -42,12 +42,12 @@ def as_written(
     module: ModuleType, source: modules.Source, items: Iterable[tuple[str, Any]], own: Iterable[str]
 ) -> Iterator[tuple[str, object]]:
     """Yield those of a module's globals that are made of its source's literals, and its simple functions."""
-    literals = {None, True, False, *_literals(source.code())}
+    known = {None, True, False, *literals(source.code())}
 
     def written(value: object) -> bool:
-        leaves = list(islice(_leaves(value), len(source.text) + 1))
-        return len(leaves) <= len(source.text) and all(
-            type(leaf) in (str, bytes, int, float, bool, type(None)) and leaf in literals for leaf in leaves
+        found = list(islice(leaves(value), len(source.text) + 1))
+        return len(found) <= len(source.text) and all(
+            type(leaf) in (str, bytes, int, float, bool, type(None)) and leaf in known for leaf in found
         )
 
     for key, item in items:
