@@ -3,8 +3,12 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"path"
+	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"connectrpc.com/connect"
 
@@ -26,6 +30,37 @@ func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.
 		}
 	}
 	return slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] }), nil
+}
+
+// distinctFiles returns one entry for each local file. Of its names, that is one which passes no symlink, if there is any.
+func distinctFiles(entries []entry) ([]entry, error) {
+	var direct, linked, kept []entry
+	for _, e := range entries {
+		if !e.IsFile() {
+			continue
+		}
+		if resolved, _ := filepath.EvalSymlinks(e.Local); strings.HasSuffix("/"+resolved, "/"+e.Path()) {
+			direct = append(direct, e)
+		} else {
+			linked = append(linked, e)
+		}
+	}
+	seen := map[[2]any]bool{} // by device and inode
+	for _, e := range append(direct, linked...) {
+		if e.Local != "" {
+			var stat syscall.Stat_t
+			if err := syscall.Stat(e.Local, &stat); err != nil {
+				return nil, fmt.Errorf("cannot send %s: %w", e.Local, err)
+			}
+			id := [2]any{stat.Dev, stat.Ino}
+			if seen[id] {
+				continue
+			}
+			seen[id] = true
+		}
+		kept = append(kept, e)
+	}
+	return kept, nil
 }
 
 // suspects returns the paths of the files that share their size with another, in parts that keep each size together.

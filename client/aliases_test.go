@@ -1,10 +1,14 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"slices"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
 )
 
 func TestOnlyFilesOfOneSizeAreSuspectedAndTheyStayTogether(t *testing.T) {
@@ -16,5 +20,24 @@ func TestOnlyFilesOfOneSizeAreSuspectedAndTheyStayTogether(t *testing.T) {
 	}
 	if got, want := fmt.Sprint(suspects(files, 3)), "[[latest/a v2/a] [latest/b v2/b] [latest/c v2/c] [latest/d v2/d]]"; got != want {
 		t.Errorf("got %s, want %s", got, want)
+	}
+}
+
+func TestAnUploadTakesAFileOnceHoweverManyLinksLeadToIt(t *testing.T) {
+	t.Chdir(t.TempDir())
+	err := errors.Join(os.MkdirAll("mc/v2", 0o755), os.WriteFile("mc/v2/a", []byte("1"), 0o644), os.WriteFile("mc/v2/copy", []byte("1"), 0o644),
+		os.WriteFile("outside", nil, 0o644), os.Symlink("v2", "mc/latest"), os.Symlink("../outside", "mc/only"), os.Link("mc/v2/a", "mc/v2/hard"))
+	found := &tree{limits: filetree.Limits{Bytes: 100, Files: 100}}
+	if err := errors.Join(err, found.addAll([]File{{Path: "mc"}, {Path: "mc/v2/a"}, {Name: "data", Data: []byte("1")}})); err != nil {
+		t.Fatal(err)
+	}
+	entries, err := distinctFiles(found.sorted())
+	var names []string
+	for _, e := range entries {
+		names = append(names, e.Path())
+	}
+	slices.Sort(names)
+	if want := []string{"a", "data", "mc/only", "mc/v2/copy"}; err != nil || !slices.Equal(names, want) {
+		t.Errorf("got %q and %v, want %q", names, err, want)
 	}
 }

@@ -70,16 +70,19 @@ func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob 
 }
 
 // UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
+// A file that several links lead to is taken once.
 func (c *Client) UploadDataset(ctx context.Context, name string, files []File, private bool) (*api.Dataset, error) {
 	t := &tree{limits: filetree.Limits{Bytes: MaxUploadBytes, Files: parcel.MaxFiles}, links: keepNoLinks}
 	if err := t.addAll(files); err != nil {
 		return nil, err
 	}
+	entries, err := distinctFiles(t.sorted())
+	if err != nil {
+		return nil, err
+	}
 	var sources []parcel.Source
-	for member, e := range t.entries {
-		if e.IsFile() {
-			sources = append(sources, parcel.Source{Name: member, Open: e.open})
-		}
+	for _, e := range entries {
+		sources = append(sources, parcel.Source{Name: e.Path(), Open: e.open})
 	}
 	if len(sources) == 0 {
 		return nil, errors.New("there are no files to upload, and a dataset cannot be empty")
