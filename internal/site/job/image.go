@@ -221,13 +221,16 @@ func isVacant(image, path string) bool {
 func isShellFunction(name string) bool { return strings.HasPrefix(name, "BASH_FUNC_") }
 
 // imageEnv repeats a command's variables in the way that makes them win over the image's. The image's PATH
-// stays, behind the software's, unless the task has its own.
+// stays, behind the software's, unless the task has its own. So does a count of threads that the task has set to nothing.
 func (a *Attempt) imageEnv(cmd sandbox.Command) (env []string) {
 	const prefix = "APPTAINERENV_"
 	var search string
+	env = []string{prefix + "TMPDIR=" + a.box.Temp()}
 	for _, setting := range cmd.Env {
-		if value, ok := strings.CutPrefix(setting, "PATH="); ok {
+		if name, value, _ := strings.Cut(setting, "="); name == "PATH" {
 			search = value
+		} else if value == "" && slices.Contains(threadVariables, name) {
+			env = slices.DeleteFunc(env, func(earlier string) bool { return strings.HasPrefix(earlier, prefix+setting) })
 		} else if !isShellFunction(setting) {
 			env = append(env, prefix+setting)
 		}

@@ -17,7 +17,7 @@ for tool in sh cat sleep ls; do
 	path=$(command -v $tool); cp -L $path tree/bin/
 	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
 done
-echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16' > tree/.singularity.d/env/90-environment.sh
+echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {
@@ -55,6 +55,10 @@ func TestImagesWithRealApptainer(t *testing.T) {
 			b.Program.Command, b.Program.Env = []string{"run.sh"}, env
 			m.run(b).gives(map[string]string{"stdout": "kept 2 /opt/env/lib /opt/env/bin\n"})
 		}
+
+		b = shell("echo $OMP_NUM_THREADS $MKL_NUM_THREADS [$MINE] $TMPDIR")
+		b.Image, b.Program.Env = image, map[string]string{"OMP_NUM_THREADS": "", "MINE": "", "TMPDIR": "/tmp"}
+		m.run(b).gives(map[string]string{"stdout": "16 2 [] /tmp\n"})
 
 		b = saving(counter, 600)
 		b.Image = image

@@ -52,13 +52,16 @@ type Result struct {
 	PeakMemory int64
 }
 
+// Temp is the programs' TMPDIR, as they know it.
+func (c *Sandbox) Temp() string { return c.Inside(c.dir + "/tmp") }
+
 // Run runs cmd and returns once it and every process it started are gone.
 // Cancelling ctx kills them. An error means that the sandbox failed, not the program.
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
 	c.contained.Store(cmd.Contained)
 	defer c.alarms.noteRun()
-	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
+	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Temp()}, cmd.Env...)
 	if !c.isolated {
 		cmd.Env = append(cmd.Env, markName+c.dir+"/")
 	}
