@@ -6,7 +6,7 @@
 
 **Cause.** The caller's globals replaced those that the job's import had made rightly.
 
-**Fix.** Where the job has a copy of a module, a path under its folder at home becomes that of the job's file, if there is one. A C library and its functions go by name, with their prototypes.
+**Fix.** Where the job has a copy of a module, a path under its folder at home becomes that of the job's file, if there is one. So does the path of a sent file in the caller's working folder, if the job cannot see it. A C library and its functions go by name, with their prototypes.
 
 **Test.** `test_paths_follow_a_module_that_was_sent`; `test_a_function_gives_what_it_gives_at_home`, with a C library.
 

@@ -278,6 +278,17 @@ def test_paths_follow_a_module_that_was_sent(tmp_path):
     assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
 
 
+def test_paths_follow_a_file_that_was_sent(tmp_path):
+    module = (
+        "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = f'#include <{TABLE}>'\nDeclare = len\nDeclare(CODE)\n"
+    )
+    at_home(
+        tmp_path, f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()" + SEND
+    )
+    (tmp_path / "gain.txt").write_text("7")
+    assert python(tmp_path, RUN) == "7\n"
+
+
 def test_what_is_installed_on_the_path_is_not_own(tmp_path):
     script = "sys.path.insert(0, 'target')\nimport ROOT, mine, theirs\nfrom tess import modules\n"
     script += "print(*{'ROOT', 'mine', 'theirs'} & modules.own_imported().keys())"

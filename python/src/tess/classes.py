@@ -64,6 +64,8 @@ class Adopter:
     """Takes the place of cloudpickle's functions that make a class."""
 
     def __init__(self) -> None:
+        self.modules: list[str] = []
+        """The own ones that were imported. No other's classes are changed."""
         self.classes: dict[str, type] = {}
         """Those that were sent, by their ids."""
         self._made: list[type] = []
@@ -71,7 +73,7 @@ class Adopter:
     def begin(self, where: tuple[Any, ...], make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
         module, name, age, kind, bases, shape = where
         imported = [c for c in _namesakes(bases[0], module, name) if c not in self._made]
-        found = imported[age] if module != "__main__" and age < len(imported) else None
+        found = imported[age] if module in self.modules and age < len(imported) else None
         if found is not None and (type(found), found.__bases__, _shape(found)) == (kind, bases, shape):
             _lookup_class_or_track(arguments[-2], found)
         else:

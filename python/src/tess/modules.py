@@ -125,8 +125,10 @@ def mentions(code: CodeType) -> Iterator[tuple[str, bool]]:
 class Importer(MetaPathFinder, Loader):
     """Imports the own modules in a job, before any installed one of the same name."""
 
-    def __init__(self, sources: dict[str, Source]) -> None:
+    def __init__(self, sources: dict[str, Source], folder: str | None = None) -> None:
+        """`folder` is the caller's working one."""
         self._sources = sources
+        self._folders = {folder: os.getcwd()} if folder else {}
         self._copies = {name: copy for name in sources if (copy := self._copy(name))}
         self._roots: dict[str, str] = {}
         for name, copy in self._copies.items():
@@ -148,14 +150,22 @@ class Importer(MetaPathFinder, Loader):
         return next((str(file) for file in files if file.is_file() and _text(file) == source.text), None)
 
     def moved(self, text: str) -> str:
-        """Return a text as it is, unless it is the path at home of files that are beside a module's copy here."""
+        """Return a text as it is, unless it is the path at home of files that have been sent."""
         for home, here in self._roots.items():
             if text == home or (text.startswith(home + "/") and "\0" not in text):
                 rest = text.removeprefix(home)
                 start = re.split(r"[{*?%[]", rest)[0]  # of a pattern
                 if glob.glob(glob.escape(here + start) + "*"):
                     return here + rest
+        for home, here in self._folders.items():
+            rest = text.removeprefix(home)
+            if text.startswith(home + "/") and os.path.exists(here + rest) and not os.path.exists(text):
+                return here + rest
         return text
+
+    def as_at_home(self, text: str) -> set[str]:
+        """Return what a text with the job's paths in it may have been at home."""
+        return {text, *(text.replace(here, home) for home, here in (*self._roots.items(), *self._folders.items()))}
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
         if name not in self._sources:

@@ -364,6 +364,13 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
     return load
 
 
+def _folder(values: dict[tuple[str, str], object]) -> str | None:
+    """Return the working folder if a value names a path in it. Otherwise it must not change a task's key."""
+    folder = os.getcwd()
+    texts = (str(leaf) for leaf in written.leaves([*values.values()], 4) if type(leaf) in (str, PosixPath))
+    return folder if any(folder + "/" in text for text in texts) else None
+
+
 def dumps(value: object) -> tuple[bytes, dict[str, type]]:
     """Return what `loads` takes, and the classes that are in it, by their ids."""
     own, out = modules.own_imported(), io.BytesIO()
@@ -376,7 +383,9 @@ def dumps(value: object) -> tuple[bytes, dict[str, type]]:
             unnamed = [(key, item) for key, item in _globals(own[name]) if (name, key) not in values]
             values |= {(name, key): item for key, item in written.as_written(own[name], sources[name], unnamed, own)}
         pickler = _Pickler(out, own, _Reach())
-        pickler.dump((dict(sorted(sources.items())), imported, load.environment, load.script, len(values)))
+        pickler.dump(
+            (dict(sorted(sources.items())), imported, _folder(values), load.environment, load.script, len(values))
+        )
         for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
             for key, _ in _globals(sys.modules[name]):
                 if (name, key) in values:
@@ -443,7 +452,9 @@ def _supersede(module: str, made: Any, sent: object) -> None:
         _set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
 
 
-def _same(made: object, sent: object) -> bool:
+def _same(made: object, sent: object, importer: modules.Importer) -> bool:
+    if type(made) is type(sent) and type(made) in (str, PosixPath):
+        return not importer.as_at_home(str(made)).isdisjoint(importer.as_at_home(str(sent)))
     with suppress(Exception):  # from any class's __eq__, as an array's
         if type(made) is type(sent) and made == sent:
             return True
@@ -458,8 +469,8 @@ def _same(made: object, sent: object) -> bool:
 def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     """Set up the own modules in this process, and return the value and the classes that came with it."""
     unpickler = _Unpickler(data)
-    sources, imported, environment, script, count = unpickler.load()
-    unpickler.importer = modules.Importer(sources)
+    sources, imported, folder, environment, script, count = unpickler.load()
+    unpickler.importer, unpickler.adopter.modules = modules.Importer(sources, folder), imported
     sys.meta_path.insert(0, unpickler.importer)
     made = _import(imported, {name: unpickler.importer.moved(text) for name, text in environment.items()})
     sent: dict[tuple[str, str], Any] = {}
@@ -482,8 +493,8 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     for (name, key), item in sent.items():
         vars(sys.modules[name])[key] = item
     for name, key in compiled:
-        item = sent[name, key]
-        if (name, key) in made and not issubclass(type(item), Absent) and not _same(made[name, key], item):
+        is_known = (name, key) in made and not issubclass(type(sent[name, key]), Absent)
+        if is_known and not _same(made[name, key], sent[name, key], unpickler.importer):
             raise RuntimeError(
                 f"{name}.{key} goes into C++ at import, and the job's import gave it another value than the caller's: "
                 "put what the import reads in send= or env="
