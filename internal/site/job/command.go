@@ -149,16 +149,18 @@ func FirstCommand(b *api.Binding) ([]string, error) {
 	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
 }
 
-var threadVariables = []string{
-	"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "NUMBA_NUM_THREADS",
-	"JULIA_NUM_THREADS", "RAYON_NUM_THREADS", "ROOT_MAX_THREADS", "GOMAXPROCS",
+func threadVariables() []string {
+	return []string{
+		"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "NUMBA_NUM_THREADS",
+		"JULIA_NUM_THREADS", "RAYON_NUM_THREADS", "ROOT_MAX_THREADS", "GOMAXPROCS",
+	}
 }
 
 // environment returns all that a program sees, except the sandbox's HOME and TMPDIR. Later entries win.
 func environment(b *api.Binding) []string {
 	cores := fmt.Sprint(max(b.GetNeeds().GetResources().GetCores(), 1))
 	env := []string{"PATH=/usr/local/bin:/usr/bin:/bin"}
-	for _, name := range threadVariables {
+	for _, name := range threadVariables() {
 		env = append(env, name+"="+cores)
 	}
 	own := b.GetProgram().GetEnv()

@@ -229,7 +229,7 @@ func (a *Attempt) imageEnv(cmd sandbox.Command) (env []string) {
 	for _, setting := range cmd.Env {
 		if name, value, _ := strings.Cut(setting, "="); name == "PATH" {
 			search = value
-		} else if value == "" && slices.Contains(threadVariables, name) {
+		} else if value == "" && slices.Contains(threadVariables(), name) {
 			env = slices.DeleteFunc(env, func(earlier string) bool { return strings.HasPrefix(earlier, prefix+setting) })
 		} else if !isShellFunction(setting) {
 			env = append(env, prefix+setting)
