@@ -123,11 +123,14 @@ func (s *sending) sendTree(ctx context.Context, name string, t *tree, base *stor
 			return !listed && !t.covers(name)
 		})
 	}
+	if !s.private {
+		draft.Share()
+	}
 	if err := s.findPacks(ctx, draft); err != nil {
 		return nil, err
 	}
 	stored, of := int64(0), draft.Missing()
-	if of > filetree.MaxInline {
+	if of > 0 {
 		s.cache.prune()
 	}
 	err = draft.Store(ctx, func(ctx context.Context, pack filetree.Pack) (string, error) {

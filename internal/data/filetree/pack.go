@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/blake3"
@@ -22,7 +23,7 @@ const (
 	smallPack    = 16 << 20
 	largePack    = 128 << 20
 	fewPacks     = 3       // whose uploads have all of a process's lanes; with more, each connection is too short to leave slow start
-	mostNewPacks = 24      // every binding lists them all
+	mostNewPacks = 24      // of small files, and of large; every binding lists them all
 	spoolBytes   = 1 << 30 // of packs on the local disk at once, before compression
 	packSample   = 8
 )
@@ -32,15 +33,16 @@ type missing struct {
 	*Chunk
 	source Source
 	at     int64
+	small  bool // its file is
 }
 
 func (d *Draft) missing() (all []missing) {
 	seen := map[hash]bool{}
 	for _, s := range d.sources {
-		var at int64
+		at, small := int64(0), s.Size() <= MaxInline
 		for _, c := range s.GetChunks() {
 			if _, placed := d.places[hash(c.GetHash())]; !placed && !seen[hash(c.GetHash())] {
-				seen[hash(c.GetHash())], all = true, append(all, missing{c, s, at})
+				seen[hash(c.GetHash())], all = true, append(all, missing{c, s, at, small})
 			}
 			at += int64(c.GetSize())
 		}
@@ -48,12 +50,60 @@ func (d *Draft) missing() (all []missing) {
 	return all
 }
 
-// Missing is how many bytes Store would send, before compression.
-func (d *Draft) Missing() (size int64) {
-	for _, m := range d.missing() {
+// Missing is how many bytes Store would send in packs, before compression.
+func (d *Draft) Missing() int64 {
+	_, packs := d.divide()
+	return sizeOf(slices.Concat(packs...))
+}
+
+func sizeOf(chunks []missing) (size int64) {
+	for _, m := range chunks {
 		size += int64(m.GetSize())
 	}
 	return size
+}
+
+func partition(chunks []missing, test func(missing) bool) (yes, no []missing) {
+	for _, m := range chunks {
+		if test(m) {
+			yes = append(yes, m)
+		} else {
+			no = append(no, m)
+		}
+	}
+	return yes, no
+}
+
+// divide says which of the missing chunks travel in the index, and which in each new pack. A change to a shared tree costs
+// the pack that it is in. So what has just been edited stays out of packs, and small files stay apart from large ones.
+func (d *Draft) divide() (inline []missing, packs [][]missing) {
+	all := d.missing()
+	if sizeOf(all) <= MaxInline {
+		return all, nil
+	}
+	if d.only == nil {
+		return nil, intoPacks(all)
+	}
+	if edited, rest := partition(all, func(m missing) bool { return !d.evicted[hash(m.GetHash())] }); sizeOf(edited) <= MaxInline {
+		inline, all = edited, rest
+	}
+	small, large := partition(all, func(m missing) bool { return m.small })
+	if sizeOf(inline)+sizeOf(small) <= MaxInline {
+		inline, small = append(inline, small...), nil
+	}
+	return inline, append(intoPacks(small), intoPacks(large)...)
+}
+
+func intoPacks(all []missing) (packs [][]missing) {
+	total := sizeOf(all)
+	for count := packCount(total); len(all) > 0; count-- {
+		n, size := 0, int64(0)
+		for ; n < len(all) && size*count < total; n++ {
+			size += int64(all[n].GetSize())
+		}
+		packs, all, total = append(packs, all[:n]), all[n:], total-size
+	}
+	return packs
 }
 
 func (m missing) load(buffer []byte) ([]byte, error) {
@@ -87,15 +137,15 @@ func packCount(bytes int64) int64 {
 
 // Store gives a place to every chunk that has none. It calls put, several at once, to store a pack and name its object.
 func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (object string, err error)) error {
-	all, total := d.missing(), d.Missing()
-	if total <= MaxInline {
-		for _, m := range all {
-			data, err := m.load(make([]byte, m.GetSize()))
-			if err != nil {
-				return err
-			}
-			d.places[hash(m.GetHash())] = place{chunk: &Chunk{Inline: data}}
+	inline, packed := d.divide()
+	for _, m := range inline {
+		data, err := m.load(make([]byte, m.GetSize()))
+		if err != nil {
+			return err
 		}
+		d.places[hash(m.GetHash())] = place{chunk: &Chunk{Inline: data}}
+	}
+	if len(packed) == 0 {
 		return nil
 	}
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderCRC(false))
@@ -109,13 +159,10 @@ func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (obje
 	var packs []*stored
 	g, ctx := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(spoolBytes)
-	for count := packCount(total); len(all) > 0; count-- {
-		n, size := 0, int64(0)
-		for ; n < len(all) && size*count < total; n++ {
-			size += int64(all[n].GetSize())
-		}
-		chunks, pack, weight := all[:n], &stored{}, min(size, spoolBytes/2)
-		all, total, packs = all[n:], total-size, append(packs, pack)
+	for _, chunks := range packed {
+		pack, size := &stored{}, sizeOf(chunks)
+		weight := min(size, spoolBytes/2)
+		packs = append(packs, pack)
 		g.Go(func() error {
 			if err := room.Acquire(ctx, weight); err != nil {
 				return err

@@ -50,6 +50,8 @@ type Draft struct {
 	sources []Source
 	kept    []*Entry
 	places  map[hash]place
+	only    map[hash]bool // if set, a pack that holds any other chunk is not used
+	evicted map[hash]bool // the chunks of the packs that were not used
 }
 
 // place is where a chunk is stored. With no pack, it is inline.
@@ -118,17 +120,30 @@ func (d *Draft) Keep(earlier *Index, packs []string, wanted func(name string) bo
 	}
 }
 
+// Share says that others may read the tree, and so the whole of its packs. Reuse then passes over a pack that holds anything else.
+func (d *Draft) Share() {
+	d.only, d.evicted = map[hash]bool{}, map[hash]bool{}
+	for _, e := range d.entries() {
+		for _, c := range e.GetChunks() {
+			d.only[hash(c.GetHash())] = true
+		}
+	}
+}
+
 // Reuse notes where the chunks of a stored pack are, given its table.
 func (d *Draft) Reuse(pack string, table []byte) error {
 	t := &Table{}
 	if err := decode(table, t); err != nil {
 		return fmt.Errorf("read the table of %s: %w", pack, err)
 	}
+	if slices.ContainsFunc(t.GetChunks(), func(c *Chunk) bool { return !c.valid(1) }) {
+		return fmt.Errorf("the table of %s is %w", pack, ErrInvalid)
+	}
+	foreign := d.only != nil && slices.ContainsFunc(t.GetChunks(), func(c *Chunk) bool { return !d.only[hash(c.GetHash())] })
 	for _, c := range t.GetChunks() {
-		if !c.valid(1) {
-			return fmt.Errorf("the table of %s is %w", pack, ErrInvalid)
-		}
-		if _, known := d.places[hash(c.GetHash())]; !known {
+		if foreign {
+			d.evicted[hash(c.GetHash())] = true
+		} else if _, known := d.places[hash(c.GetHash())]; !known {
 			d.places[hash(c.GetHash())] = place{pack, c}
 		}
 	}

@@ -1,0 +1,73 @@
+package filetree
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// share stores a tree that others may read, checks that its packs hold nothing else, and returns the bytes sent.
+func (s *store) share(t *testing.T, files map[string][]byte) int {
+	t.Helper()
+	var sources []Source
+	for name, data := range files {
+		sources = append(sources, Source{Entry: &Entry{Name: []byte(name)}, Data: data})
+	}
+	d := must(Scan(t.Context(), sources))
+	d.Share()
+	for _, object := range slices.Sorted(maps.Keys(s.members)) {
+		if err := d.Reuse(object, s.members[object][TableName]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	s.sent = 0
+	if err := d.Store(t.Context(), s.put); err != nil {
+		t.Fatal(err)
+	}
+	stored, packs, err := d.Encode()
+	own := map[hash]bool{}
+	for _, e := range must(Decode(must(stored, err), len(packs), generous())).GetEntries() {
+		for _, c := range e.GetChunks() {
+			own[hash(c.GetHash())] = true
+		}
+	}
+	for _, object := range packs {
+		var table Table
+		if err := decode(s.members[object][TableName], &table); err != nil {
+			t.Fatal(err)
+		}
+		if slices.ContainsFunc(table.GetChunks(), func(c *Chunk) bool { return !own[hash(c.GetHash())] }) {
+			t.Fatal("a pack holds bytes that are not in the tree")
+		}
+	}
+	return s.sent + len(stored)
+}
+
+func TestASharedTreesPacksHoldNothingElse(t *testing.T) {
+	s, files, random := newStore(), map[string][]byte{}, rand.New(rand.NewPCG(1, 2))
+	for step := range 80 {
+		name := fmt.Sprint("f", random.IntN(12))
+		if random.IntN(3) == 0 {
+			delete(files, name)
+		} else {
+			files[name] = noise(byte(step), []int{40, 150 << 10, 700 << 10}[random.IntN(3)])
+		}
+		s.share(t, files)
+	}
+}
+
+func TestEditsOfASharedTreeSpareItsLargeFiles(t *testing.T) {
+	s, files := newStore(), map[string][]byte{"big": noise(100, 8<<20)}
+	for i := range 50 {
+		files[fmt.Sprint("source", i)] = noise(byte(i), 20<<10)
+	}
+	s.share(t, files)
+	for i, most := range []int{1100 << 10, 32 << 10, 32 << 10} {
+		files["source7"] = noise(byte(200+i), 20<<10)
+		if sent := s.share(t, files); sent > most {
+			t.Errorf("edit %d sent %d bytes, want at most %d", i, sent, most)
+		}
+	}
+}
