@@ -8,6 +8,8 @@
 
 **Fix.** The user data adds a routing rule that prohibits the service's two addresses to `nobody`, as whom a root pilot's jobs run. If that fails, no pilot starts. Such a rule was tried on a documentation address in a private network, and never on EC2. Still open: pilots on clouds that the `ec2` back end did not start, and jobs that are not isolated.
 
-**Test.** `TestAnInstanceStartsItsPilotOnlyOnceJobsAreKeptFromItsMetadata`.
+**Attempts that failed,** on a documentation address in a private network. The pilot adding that rule itself: an ordinary account gets `Operation not permitted`, from a user namespace too. A network namespace for the job: it has only loopback, so jobs lose every server, and joining it to the host's takes root or a network stack in user space. By reading, seccomp cannot see an address, Landlock knows only ports, and the service's is 80. Without namespaces a job has the pilot's account and can do whatever that can, so no rule tells them apart. Not tried: a root pilot changing the routing of a machine that tess did not start, which would also bind its other users of `nobody`.
+
+**Test.** `TestAnInstanceStartsItsPilotOnlyOnceJobsAreKeptFromItsMetadata`. `known-issues/609-job-reaches-metadata.py`, on a mock, is expected to fail.
 
 **Cost.** The image needs iproute2, and jobs can no longer use the instance's role.

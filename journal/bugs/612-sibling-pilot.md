@@ -6,8 +6,10 @@
 
 **Cause.** A pilot hid only its own folder.
 
-**Fix.** The folder that holds a pilot's `--dir` is rebuilt without the other pilots' folders, so later ones never appear. Still open: a pilot of the same account whose `--dir` lies elsewhere in the mount. Nothing says where to look for it, and a mount may be too large to search.
+**Fix.** The folder that holds a pilot's `--dir` is rebuilt without the other pilots' folders, so later ones never appear. An account's pilots on a machine also list their folders in a private folder in `/tmp`, and each sandbox covers all that are listed, wherever they lie.
 
-**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`, `TestAPilotFindsThoseBesideIt`; `TestAPilotFindsThoseElsewhereInAMount` is expected to fail.
+**Still open.** A pilot of the same account elsewhere in a mount, if it starts under a job that is already running, or on another machine or with another `/tmp`. An attempt that needed no search failed: a work folder with a random name, inside one that its owner may not list. `ls` was refused, but a program of that account listed it from a user namespace of its own, which jobs must be able to make for Apptainer. Refusing every `--dir` inside a mount would stop the common layout of one mounted scratch disk.
 
-**Cost.** As for any secret inside a mount.
+**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`, `TestAPilotFindsThoseBesideIt`, `TestAPilotFindsThoseElsewhereInAMount`, `TestKnownPilotsStayHiddenAnywhereInAMount`. `known-issues/612-late-pilot-elsewhere.py` is expected to fail.
+
+**Cost.** As for any secret inside a mount. Each job lists the folder in `/tmp`, which stays there. Pilots of 0.5.0 are not in it.

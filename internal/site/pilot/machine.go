@@ -26,9 +26,10 @@ func (p *Pilot) inspect() error {
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
 	crowd := filepath.Dir(filepath.Dir(p.dir))
+	p.roster = enterRoster(rosterDir(), p.dir)
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
-		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) },
+		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) }, Known: p.roster.others,
 		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	})
 	if err != nil {
@@ -55,6 +56,9 @@ func (p *Pilot) inspect() error {
 	}
 	if cfg.Apptainer != "" {
 		tags = append(tags, api.ApptainerTag)
+	}
+	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer)); err != nil {
+		return err
 	}
 	slices.Sort(tags)
 	host, err := os.Hostname()

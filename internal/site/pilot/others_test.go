@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -33,12 +34,50 @@ func TestAPilotFindsThoseBesideIt(t *testing.T) {
 	}
 }
 
-// It is expected to fail: nothing tells a pilot where else in a mount to look.
 func TestAPilotFindsThoseElsewhereInAMount(t *testing.T) {
-	switch got := foundBeside(t, "job1/a/tess-work", "job2/b/tess-work"); {
-	case len(got) == 0:
-		t.Skip("expected failure: the other pilot's jobs show")
-	case !slices.Equal(got, []string{"job2/b/tess-work"}):
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := func(work string) *roster {
+		if err := os.MkdirAll(top+work, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		return enterRoster(top+"/roster", top+work)
+	}
+	finds := func(when string, r *roster, want ...string) {
+		t.Helper()
+		if got := r.others(); !slices.Equal(got, want) {
+			t.Errorf("%s, it hides %q, want %q", when, got, want)
+		}
+	}
+	a, b := start("/job1/a/tess-work"), start("/job2/b/tess-work")
+	finds("at first", a, b.work)
+	finds("at first", b, a.work)
+	if err := os.RemoveAll(a.dir); err != nil {
+		t.Fatal(err)
+	}
+	b.others()
+	finds("after /tmp was cleaned", a, b.work)
+	b.leave()
+	finds("after the other left", a)
+
+	killed := start("/job3/c/tess-work")
+	a.prune()
+	finds("while a killed one's files stay", a, killed.work)
+	if err := os.Remove(killed.work); err != nil {
+		t.Fatal(err)
+	}
+	a.prune()
+	finds("when they have gone", a)
+}
+
+func TestARosterThatOthersMayWriteToIsNotBelieved(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.Chmod(dir, 0o777), os.Symlink("/usr", dir+"/planted")); err != nil {
+		t.Fatal(err)
+	}
+	if got := enterRoster(dir, t.TempDir()).others(); got != nil {
 		t.Errorf("it hides %q", got)
 	}
 }

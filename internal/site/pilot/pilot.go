@@ -71,6 +71,7 @@ type Pilot struct {
 	log     *slog.Logger
 	dir     string
 	lock    *os.File
+	roster  *roster
 	boxes   *sandbox.Host
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
@@ -117,6 +118,7 @@ func (p *Pilot) Close() {
 	if err := sandbox.RemoveAll(p.dir); err != nil {
 		p.log.Warn("could not clean up", "error", err)
 	}
+	p.roster.leave()
 	_ = unix.Flock(int(p.lock.Fd()), unix.LOCK_UN) // a sandbox that is being started has a copy of the file
 	p.lock.Close()
 }

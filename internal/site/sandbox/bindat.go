@@ -76,6 +76,9 @@ func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(n
 	if over := innermost(plan, target); !over.Shared || over.Target != target { // to name a folder is to open it
 		empty.Closed = who.closed(dir)
 	}
+	if entries = slices.DeleteFunc(entries, func(e fs.DirEntry) bool { return leftOut(e.Name()) }); len(entries) == 0 {
+		return append(plan, empty), nil
+	}
 	planned := map[string]bool{}
 	for _, m := range plan {
 		planned[m.Target] = planned[m.Target] || m.Kind != hidden
@@ -83,7 +86,7 @@ func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(n
 	var kept []mount
 	for _, entry := range entries {
 		from, at := filepath.Join(dir, entry.Name()), filepath.Join(target, entry.Name())
-		if leftOut(entry.Name()) || planned[at] {
+		if planned[at] {
 			continue
 		}
 		if to, err := os.Readlink(from); err == nil {

@@ -161,16 +161,22 @@ func (c *Sandbox) tryRead() error {
 
 // hostMounts plans what a tenant's sandbox, if it were built now, would show of the host's files.
 func (h *Host) hostMounts(t Tenant) ([]mount, error) {
+	plan, err := h.withMounts(t.Mounts)
+	if err != nil || h.isolation != nil {
+		return plan, err
+	}
+	return h.secrets.hide(plan)
+}
+
+// withMounts plans the host's mounts and a tenant's, secrets and all.
+func (h *Host) withMounts(mounts map[string]string) ([]mount, error) {
 	plan := slices.Clone(h.mounts)
-	for _, target := range slices.Sorted(maps.Keys(t.Mounts)) {
-		source, err := resolve(t.Mounts[target])
+	for _, target := range slices.Sorted(maps.Keys(mounts)) {
+		source, err := resolve(mounts[target])
 		if err != nil {
 			return nil, err
 		}
 		plan = append(plan, mount{Source: source, Target: target, Shared: true})
-	}
-	if h.isolation == nil {
-		return h.secrets.hide(plan)
 	}
 	return plan, nil
 }

@@ -57,7 +57,7 @@ func resolve(path string) (string, error) {
 
 // within reports whether path is dir or lies below it.
 func within(path, dir string) bool {
-	return path == dir || strings.HasPrefix(path, dir+"/")
+	return strings.HasPrefix(path, dir) && (len(path) == len(dir) || path[len(dir)] == '/')
 }
 
 // planMounts lists what every sandbox of a host shows.

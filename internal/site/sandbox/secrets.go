@@ -22,6 +22,7 @@ type secrets struct {
 	named  []string // left out
 	crowd  string   // see Config
 	others func() []string
+	known  func() []string
 
 	mu     sync.Mutex
 	places map[string]bool // all that named has ever led to: a token that has been renewed may still be good
@@ -29,7 +30,7 @@ type secrets struct {
 
 // newSecrets refuses a mount that is itself a secret. dir holds the sandboxes.
 func newSecrets(cfg Config, dir string, who identity, plan []mount) (*secrets, error) {
-	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, "/etc/tess"), others: cfg.Others, places: map[string]bool{}}
+	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, "/etc/tess"), others: cfg.Others, known: cfg.Known, places: map[string]bool{}}
 	for _, path := range cfg.Hide {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -185,15 +186,28 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 			}
 		}
 	}
+	if s.known != nil {
+		for _, dir := range s.known() {
+			plan = cover(plan, dir)
+		}
+	}
 	return plan, nil
 }
 
 // without leaves names out of the folder dir, which is shown at target, if it may be rebuilt.
 func (s *secrets) without(plan []mount, dir, target string, names []string) ([]mount, error) {
+	leftOut := func(name string) bool { return slices.Contains(names, name) }
+	first, err := firstNames(dir, len(names)+1)
+	if err != nil {
+		return plan, err
+	}
+	if len(slices.DeleteFunc(first, leftOut)) == 0 { // a folder that shows nothing looks the same on any device
+		return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, func(string) bool { return true })
+	}
 	if ok, err := mayRebuild(dir, s.dir); !ok {
 		return plan, err
 	}
-	return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, func(name string) bool { return slices.Contains(names, name) })
+	return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, leftOut)
 }
 
 func cover(plan []mount, path string) []mount {

@@ -1,0 +1,90 @@
+package pilot
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// A roster is a folder with a link to the folder of each pilot that an account runs on this machine. Their jobs
+// have that account's rights, so each pilot must hide the others, and a mount is too large to search for them.
+type roster struct {
+	dir, link, work string
+}
+
+// rosterDir does not heed TMPDIR, which batch systems set anew for each pilot.
+func rosterDir() string { return fmt.Sprintf("/tmp/tess-roster-%d", os.Geteuid()) }
+
+// enterRoster lists the pilot that works in the folder work.
+func enterRoster(dir, work string) *roster {
+	r := &roster{dir: dir, link: filepath.Join(dir, rand.Text())}
+	var err error
+	if r.work, err = filepath.EvalSymlinks(work); err == nil {
+		err = r.enter()
+	}
+	if err != nil {
+		slog.Warn("this account's pilots cannot find each other: keep their --dir out of every --mount", "error", err)
+		return r
+	}
+	go r.prune() // another pilot's disk may hang
+	return r
+}
+
+func (r *roster) enter() error {
+	if err := os.Mkdir(r.dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	var stat unix.Stat_t
+	if unix.Lstat(r.dir, &stat) != nil || stat.Mode&(unix.S_IFMT|0o077) != unix.S_IFDIR || int(stat.Uid) != os.Geteuid() {
+		return fmt.Errorf("%s is not a folder that is private to this account", r.dir)
+	}
+	if err := os.Symlink(r.work, r.link); !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// entries maps the links to their folders.
+func (r *roster) entries() map[string]string {
+	all := map[string]string{}
+	names, _ := os.ReadDir(r.dir) // it may have been cleaned away
+	for _, name := range names {
+		link := filepath.Join(r.dir, name.Name())
+		if work, err := os.Readlink(link); err == nil {
+			all[link] = work
+		}
+	}
+	return all
+}
+
+// others lists the other pilots' folders, and those that killed ones have left.
+func (r *roster) others() (dirs []string) {
+	if r.enter() != nil { // again, since old files in /tmp get removed
+		return nil
+	}
+	for _, work := range r.entries() {
+		if work != r.work {
+			dirs = append(dirs, work)
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}
+
+// prune removes the links to folders that have gone.
+func (r *roster) prune() {
+	for link, work := range r.entries() {
+		if _, err := os.Lstat(work); errors.Is(err, fs.ErrNotExist) {
+			_ = os.Remove(link) // another pilot may have done it
+		}
+	}
+}
+
+func (r *roster) leave() { _ = os.Remove(r.link) } // one that is left is pruned
