@@ -90,8 +90,8 @@ func TestLiveSavesSurviveAMachineWithNoTimeToSave(t *testing.T) {
 	m := newMachine(t)
 	// After its second save it is deaf, and writes in place, which must never be taken for a save.
 	b := savingLive(`n=$(cat ckpt/n 2>/dev/null || echo 0); echo start $n; [ $n = 0 ] || { echo $n > out; exit; }
-trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
-until [ $n = 2 ]; do sleep 0.01; done; trap '' USR1 TERM
+trap 'n=$((n+1)); [ $n = 1 ] || trap "" USR1 TERM; echo $n > new; mv new ckpt/n' USR1
+until [ $n = 2 ]; do sleep 0.01; done
 sleep 1; echo torn > ckpt/n; sleep 0.5; rm ckpt/n; exec > ckpt/n; echo torn; sleep 1; echo cue >&2; sleep 600`)
 	o := m.reclaim(b, "cue", 0)
 	o.ends(reclaimedOutcome, "reclaimed")

@@ -101,7 +101,6 @@ func TestAProgramGoesOnWhenItsCachesAreGone(t *testing.T) {
 	}
 }
 
-// The program that must save is moved, since only a move waits for its answer however busy the machine is.
 func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 	for _, c := range []struct {
 		stop time.Duration
@@ -109,19 +108,24 @@ func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 	}{{longStop / 4, true}, {longStop / 4, false}, {2 * longStop, true}, {2 * longStop, false}} {
 		t.Run(fmt.Sprint(c.stop, " move ", c.move), func(t *testing.T) {
 			m, b := newMachine(t, longStopsCount), tickers()["live"]
-			b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
+			b.Program.Command[2] = `trap 'echo saved > ckpt/n; exit 85' TERM; ` + strings.Replace(b.GetProgram().GetCommand()[2], "150", "100000", 1)
+			var lead time.Duration // for which it runs on once the save has begun
+			if c.stop < longStop && !c.move {
+				// Only a move waits for the answer. A reclaim allows a sixteenth of an interval, which must do on a busy machine.
+				b.Program.SaveEveryS, lead = 32, 2*time.Second
+			}
 			given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
 			var saves atomic.Int64
 			m.onSave = func(context.Context) error {
 				if saves.Add(1) == 1 {
-					time.Sleep(c.stop)
+					time.Sleep(lead + c.stop)
 					close(given)
 				}
 				return nil
 			}
 			notice := Notice{Given: given, Deadline: func() time.Time { return deadline }, Move: func() bool { return c.move }}
 			m.runWith(b, Options{Notice: notice}).ends(reclaimedOutcome, "reclaimed")
-			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") != (c.stop < longStop) {
+			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "saved\n") != (c.stop < longStop) {
 				t.Errorf("the last save is %q", m.saved)
 			}
 		})
