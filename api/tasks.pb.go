@@ -1350,6 +1350,7 @@ type TaskStatus struct {
 	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
 	RunningS       float64                `protobuf:"fixed64,60,opt,name=running_s,json=runningS,proto3" json:"running_s,omitempty"`                     // for how long its running attempts have run: the mean of a sample; only in ListTasks and Show
+	Unsaved        uint32                 `protobuf:"varint,61,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                        // running jobs and pieces whose saves are not being kept
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`          // left out of committed jobs, and once it is done, those of failed jobs too
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1521,6 +1522,13 @@ func (x *TaskStatus) GetCommittedWallS() float64 {
 func (x *TaskStatus) GetRunningS() float64 {
 	if x != nil {
 		return x.RunningS
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetUnsaved() uint32 {
+	if x != nil {
+		return x.Unsaved
 	}
 	return 0
 }
@@ -4356,7 +4364,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xce\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe8\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -4379,7 +4387,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
 	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
 	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12\x1b\n" +
-	"\trunning_s\x18< \x01(\x01R\brunningS\x12#\n" +
+	"\trunning_s\x18< \x01(\x01R\brunningS\x12\x18\n" +
+	"\aunsaved\x18= \x01(\rR\aunsaved\x12#\n" +
 	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"u\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +

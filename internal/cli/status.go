@@ -72,6 +72,9 @@ func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
 		} else if s.GetSkippedSteps() > 0 {
 			defer note(cmd, "Task %d leaves out %s.", s.GetTask(), counted(s.GetSkippedSteps(), "failed step"))
 		}
+		if s.GetUnsaved() > 0 {
+			defer note(cmd, "Task %d has %s whose saves are not being kept: see `tess why %[1]d`.", s.GetTask(), counted(s.GetUnsaved(), "running job"))
+		}
 	}
 	return out.flush()
 }

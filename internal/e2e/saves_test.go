@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
@@ -69,5 +70,33 @@ func TestADrainHandsOverTheSavesOfOnlyTheJobsThatMayRunAgain(t *testing.T) {
 	g.Eventually("the held job's save is on a store, and the others are gone", func() bool {
 		return len(savesIn(g, "store", "checkpoints-kept", held)) > 0 &&
 			len(savesIn(g, "cache", "checkpoints", cancelled))+len(savesIn(g, "cache", "checkpoints", removed)) == 0
+	})
+}
+
+func TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Pilots, shape.Slots, shape.CacheSize = 2, 1, 16<<20
+	g := gridtest.Start(t, shape)
+	flags := map[string]string{"store-0": "--size=100MB", "store-1": "--size=100MB", "store-2": "--size=100MB", "r0-pilot-1": "--reclaimable=false"}
+	for name, flag := range flags {
+		g.Signal(name, syscall.SIGTERM)
+		g.Wait(name)
+		if err := g.Start(name, flag); err != nil {
+			t.Fatal(err)
+		}
+	}
+	probe := g.Run("submit", "--count", "2", "--estimate", "5m", "--", "sleep", "600")
+	g.Eventually("both pilots take work", func() bool { return strings.Contains(g.Run("why", probe), "2 jobs are running") })
+	g.Run("cancel", probe)
+	g.Eventually("the check passes", func() bool { return checkPasses(g) })
+
+	task := g.Run("submit", "--count", "2", "--estimate", "5h", "--checkpoint", "state", "--save-every", "10s", "--", "sh", "-c",
+		`trap 'head -c 6000000 /dev/urandom >state; exit 85' TERM; sleep 600 & wait`)
+	g.Eventually("one job waits for the steady machine, where the other goes on", func() bool {
+		_, said, _ := g.Try("status", task)
+		why := g.Run("why", task)
+		return strings.Contains(said, "1 running job whose saves are not being kept") &&
+			strings.Contains(why, "the saves of 1 are not being kept") && strings.Contains(why, "1 of 2 pilots may be reclaimed")
 	})
 }

@@ -6,4 +6,5 @@
 **Fix.** A save that no cache takes goes to two stores, and is deleted there when its job commits. An attempt that follows one which went on unsaved is placed as a job that cannot save.
 **Test.** `TestASaveThatNoCacheTakesGoesToTheStoresUntilItsJobEnds`.
 **Cost.** Such saves cross the link twice at every interval, outside the 3% for spare copies. Not measured.
-**Open.** A save over a twentieth of every store is still not kept, and the running attempt is not moved. Only `tess why TASK.JOB` says so.
+**Later.** A job whose save was over a twentieth of every store stayed on its reclaimable machine, and only `tess why TASK.JOB` said so. If it would be kept to steady machines as one that cannot save, it is now stopped at that first save and waits for one. `status` and `why TASK` count such jobs (`TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo`). That costs it one interval, and the wait.
+**Open.** Where no steady machine fits, a reclaim still costs such a job everything (`known-issues/803-save-larger-than-stores.py`). No share of finite disks holds every save: a larger one only moves the limit, and takes the room from outputs, which cannot be made again. The only other course is to fail a job that may well finish.

@@ -39,6 +39,7 @@ type attempt struct {
 
 	phase       api.Held_Phase
 	usage       *api.Usage
+	keptUntil   float64    // its wall time when it was last heard to have its saves kept
 	resultBytes int64      // that it is storing
 	stalled     bool       // it mostly waited for input in the stretch that ended with
 	judged      *api.Usage // this usage
@@ -141,6 +142,9 @@ func (r *reconciler) answered(a *attempt) {
 
 func (r *reconciler) untrack(a *attempt) {
 	delete(r.attempts, a.id)
+	if a.usage.GetUnsaved() != "" {
+		r.unsaved.set(a, false)
+	}
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
 	r.sched.End(a.id, nil)
 	r.sched.Unpin(a.id)

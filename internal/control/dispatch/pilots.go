@@ -272,7 +272,9 @@ func (r *reconciler) takeRequest(p *pilot) {
 		if dt := h.GetUsage().GetWallS() - a.judged.GetWallS(); dt > r.lease()/20 {
 			a.stalled, a.judged = h.GetUsage().GetStalledS()-a.judged.GetStalledS() > dt/2, h.GetUsage()
 		}
+		was := a.usage
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
+		r.hearUnsaved(a, was)
 		r.sched.Observe(a.id, usage(a.usage))
 		r.unpinRedone(a)
 		r.hearTrim(a, h)

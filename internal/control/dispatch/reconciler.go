@@ -46,8 +46,9 @@ type reconciler struct {
 	due      [answerable + 1][]*pilot      // to be reconciled, by urgency
 	troubled map[*pilot]bool               // those that say that they get nowhere
 	ailments map[*pilot]api.Trouble        // what each of them last said, even if it has fallen silent since
-	relays   map[string]*relay             // by session
-	contact  map[string]*contact           // by region
+	unsaved  unsavedAttempts
+	relays   map[string]*relay   // by session
+	contact  map[string]*contact // by region
 	caches   map[string]*cache
 	sites    map[string]*site
 
@@ -89,6 +90,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{}, troubled: map[*pilot]bool{}, oversized: map[*attempt]bool{},
 		ailments: map[*pilot]api.Trouble{}, contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
+		unsaved: unsavedAttempts{byTask: map[uint64]map[*attempt]uint32{}},
 	}
 	r.settings = r.dir.GetLayout().GetSettings()
 	// Relays may need this long to notice that the last leader has gone.

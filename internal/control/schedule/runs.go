@@ -113,6 +113,17 @@ func (s *Scheduler) boundJob(t Task, spec Job, tell func(*state.Job)) *state.Job
 	return j
 }
 
+// BelongsOnSteady reports whether an attempt's machine may be reclaimed, and its job, if it waited as spec, would be kept off such machines.
+func (s *Scheduler) BelongsOnSteady(t Task, spec Job) bool {
+	v := s.runs[spec.ID]
+	if v == nil || !v.Pilot.Machine.Reclaimable {
+		return false
+	}
+	j := s.boundJob(t, spec, func(*state.Job) {})
+	j.Spots = make([]state.Spot, len(s.state.Regions))
+	return s.matcher.Confines(j)
+}
+
 // SetMovable says that an attempt has saved, and would save again and leave if it were asked to. It has waited for its
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
@@ -129,6 +140,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	}
 	j := v.Job
 	v.Step = max(v.Step, u.Next)
+	j.Task.LongestRun = max(j.Task.LongestRun, j.Done+u.Computed)
 	if v.Observed || !j.Task.Streams {
 		return
 	}

@@ -32,6 +32,8 @@ type Live interface {
 	WhyWaiting(ctx context.Context, task uint64, job uint32) []string
 	// AddUsage fills in what running attempts have used so far.
 	AddUsage(ctx context.Context, running []*api.Attempt)
+	// Unsaved counts the tasks' running attempts whose saves are not being kept, and names the job of one.
+	Unsaved(tasks []uint64) (attempts, job uint32)
 	// WarmBytes says how much of the files each region holds.
 	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
 }

@@ -40,7 +40,7 @@ func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskSta
 func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
 	return poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
 		s, err := read(ctx, svc, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
-		return s, s.GetState() != queue.Queued && s.GetState() != queue.Running, err
+		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running, err
 	})
 }
 
@@ -78,10 +78,19 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 
 func (svc *Service) withRunTime(s *api.TaskStatus) *api.TaskStatus {
 	if s.GetRunning() > 0 {
-		s.RunningS = svc.Queue.RunTime(append([]uint64{s.GetTask()}, s.GetRetries()...), time.Now()).Seconds()
+		s.RunningS = svc.Queue.RunTime(withRetries(s), time.Now()).Seconds()
+	}
+	return svc.withUnsaved(s)
+}
+
+func (svc *Service) withUnsaved(s *api.TaskStatus) *api.TaskStatus {
+	if s.GetRunning() > 0 {
+		s.Unsaved, _ = svc.Live.Unsaved(withRetries(s))
 	}
 	return s
 }
+
+func withRetries(s *api.TaskStatus) []uint64 { return append([]uint64{s.GetTask()}, s.GetRetries()...) }
 
 // Show implements api.TasksHandler.
 func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowResponse, error) {

@@ -161,6 +161,9 @@ func (svc *Service) whyTask(ctx context.Context, r pebble.Reader, chain queue.Ch
 	}
 	if s.GetRunning() > 0 {
 		lines.say("%s running", jobsAre(s.GetRunning()))
+		if unsaved, job := svc.Live.Unsaved(withRetries(s)); unsaved > 0 {
+			lines.say("  the saves of %d are not being kept, so a reclaim would cost all since the last: see `tess why %d.%d`", unsaved, s.GetTask(), job)
+		}
 	}
 	if s.GetQueued() == 0 {
 		return nil

@@ -23,11 +23,11 @@ const (
 
 // lifeNeeded is how long machines must last on average for j to have one.
 func (m *Matcher) lifeNeeded(j *state.Job) float32 {
-	unsaved, interval := unsavedTime(j), cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
+	unsaved := unsavedTime(j)
 	switch {
 	case m.SteadyOnesFailed(j):
 		return 0
-	case unsaved >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
+	case m.risksTooMuch(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
 		return state.Steady
 	case !j.Saves:
 		return min(m.lifeWorthRisking(j), firstChoice)
@@ -38,12 +38,23 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	return 0
 }
 
+// risksTooMuch reports whether j would go too long unsaved, at a risk that its owner has not chosen.
+func (m *Matcher) risksTooMuch(j *state.Job) bool {
+	interval := cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
+	return unsavedTime(j) >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
+}
+
+// Confines reports whether j would be kept to steady machines, of which one is known to fit it.
+func (m *Matcher) Confines(j *state.Job) bool {
+	return m.risksTooMuch(j) && m.FitsSteady(j, nil) && !m.SteadyOnesFailed(j)
+}
+
 // unsavedTime is the longest that j is expected to go without a save.
 func unsavedTime(j *state.Job) float64 {
 	length, t := float64(j.Length), j.Task
-	// The first of a task's jobs to finish are its shortest, so its user's word counts until most have.
+	// The first of a task's jobs to finish are its shortest, so until most have, its user's word counts, or else how long the others have run.
 	if 2*t.RunTimes.Finished <= t.Begun {
-		length = max(length, j.Features.Estimate*float64(j.Share)-j.Done)
+		length = max(length, cmp.Or(j.Features.Estimate, t.LongestRun)*float64(j.Share)-j.Done)
 	}
 	switch {
 	case !j.Saves:

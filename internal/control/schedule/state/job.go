@@ -20,6 +20,8 @@ type Task struct {
 	Appetite Appetite
 	Short    bool // it goes before other users' long tasks
 	Begun    int  // attempts
+	// LongestRun is the most that one of its jobs has been seen to compute so far.
+	LongestRun float64
 }
 
 // SmallTask is the most jobs that a small task has.

@@ -1,0 +1,81 @@
+package dispatch
+
+import (
+	"strings"
+	"sync"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/data/checkpoint"
+)
+
+// unsavedAttempts are those that go on with no saves kept, by task. They can be counted from outside the loop.
+type unsavedAttempts struct {
+	mu     sync.Mutex
+	byTask map[uint64]map[*attempt]uint32 // with their jobs' numbers
+}
+
+func (u *unsavedAttempts) set(a *attempt, unsaved bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	task := a.id.Task
+	if !unsaved {
+		if delete(u.byTask[task], a); len(u.byTask[task]) == 0 {
+			delete(u.byTask, task)
+		}
+		return
+	}
+	if u.byTask[task] == nil {
+		u.byTask[task] = map[*attempt]uint32{}
+	}
+	u.byTask[task][a] = a.id.Job
+}
+
+// Unsaved counts the tasks' running attempts whose saves are not being kept, and names the job of one. Between leaders nothing is known.
+func (s *Service) Unsaved(tasks []uint64) (attempts, job uint32) {
+	r := s.current.Load()
+	if r == nil {
+		return 0, 0
+	}
+	r.unsaved.mu.Lock()
+	defer r.unsaved.mu.Unlock()
+	for _, task := range tasks {
+		attempts += uint32(len(r.unsaved.byTask[task]))
+		for _, job = range r.unsaved.byTask[task] {
+			break
+		}
+	}
+	return attempts, job
+}
+
+// hearUnsaved follows a change in whether a's saves are kept. was is what its pilot had said before, if this leader has heard it.
+//
+// A job whose save is too large for any server has become one that cannot save. If such a job is kept to steady machines,
+// it leaves at once, while that costs only what it has done since its last save.
+func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
+	why := a.usage.GetUnsaved()
+	if why == "" {
+		a.keptUntil = a.usage.GetWallS()
+	}
+	if why == was.GetUnsaved() {
+		return
+	}
+	r.unsaved.set(a, why != "")
+	justNow := a.usage.GetWallS()-a.keptUntil < checkpoint.WaitLeases*r.lease()
+	if !justNow || a.phase == api.Held_PHASE_UPLOADING || !strings.Contains(why, checkpoint.ErrTooLarge.Error()) {
+		return
+	}
+	j := r.job(a.wholeJob())
+	if j == nil {
+		return
+	}
+	u := a.unit(j)
+	saved := u.Saves
+	u.Saves, u.Done = false, u.Done+usage(a.usage).Computed
+	if saved && r.sched.BelongsOnSteady(r.taskSpec(a.task), u) {
+		r.end(a, &queue.Op{Report: &api.Report{
+			Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_STOPPED, Usage: a.usage,
+			Reason: "its saves are too large to keep, so it moves to a machine that is never reclaimed",
+		}})
+	}
+}
