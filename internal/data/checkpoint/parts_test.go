@@ -53,6 +53,25 @@ func TestPartsOutliveSavesAndARestartUntilTheMergeDiscardsThem(t *testing.T) {
 	})
 }
 
+func TestOneDiscardFreesEveryCopyOfAPart(t *testing.T) {
+	t.Parallel()
+	r, ctx := newRegion(t, 3), t.Context()
+	caches, merge := r.Directory().Servers(api.Role_ROLE_CACHE, "r0"), piece(9, 1)
+	all := &api.Piece{Caches: map[string]*api.Nodes{"r0": {Nodes: caches}}}
+	for n := range uint32(4) {
+		id := piece(n, 1)
+		p := state(id, 7).Parcel(t)
+		r.check(r.client.PutPart(ctx, r.capability(id), id, "r0", caches, p))
+		all.Parts = append(all.Parts, &api.Part{Piece: n, Attempt: 1, Region: "r0", Hash: p.Hash[:]})
+	}
+	r.client.DiscardParts(ctx, r.capability(merge), merge, all)
+	for _, part := range all.GetParts() {
+		if _, err := r.client.LoadPart(ctx, r.capability(merge), merge, part, caches, t.TempDir(), time.Now()); !errors.Is(err, ErrLost) {
+			t.Errorf("a discarded part loads with %v", err)
+		}
+	}
+}
+
 func TestAnAttemptWritesOnlyItsOwnPart(t *testing.T) {
 	r, own := newRegion(t, 1), piece(4, 2)
 	for _, other := range []*api.AttemptID{piece(0, 2), piece(4, 1), {Task: 1, Job: 1, Piece: 4, Attempt: 2}} {
