@@ -12,4 +12,4 @@
 
 **Cost.** Such a task's jobs get no labels from their inputs either, as in 0.5.0.
 
-**Second fix.** If all inputs were uploads, a job with a side file had both names, and was merged apart. Now the jobs have datasets only if each took all its inputs from one. `userapi.TestListedJobsOverUploadsHaveADatasetOnlyIfAllDo` shows it.
+**Second fix, undone.** If all inputs are uploads, a job with a side file has both names, and is merged apart from one without it. Giving such jobs no dataset added simulation to data: see [1461](1461-side-file-mixed-datasets.md).

@@ -13,8 +13,8 @@ import (
 const severalDatasets = ","
 
 // noteOrigins gives each file that has been found the variants in which it lies: in the datasets that the task names if there
-// are any, and else in the one that it was taken from. That holds only if each job took all its files from one, or a side file would
-// give its dataset to jobs over other data.
+// are any, and else in the one that it was taken from. Side files get none, or they would give
+// their dataset to jobs over the archive.
 func (f *Finder) noteOrigins(jobs []*api.JobSpec) (map[uint64][]*catalog.Variant, error) {
 	origins, groups := map[uint64][]*catalog.Variant{}, [][]*catalog.Header{f.Named}
 	if len(f.Named) == 0 {
@@ -44,16 +44,25 @@ func (f *Finder) noteOrigins(jobs []*api.JobSpec) (map[uint64][]*catalog.Variant
 			}
 		}
 	}
-	if len(f.Named) == 0 && slices.ContainsFunc(jobs, f.isMixed) {
+	if len(f.Named) == 0 && f.areSideFiles(origins, jobs) {
 		clear(origins)
 	}
 	return origins, nil
 }
 
-// isMixed reports whether a job has inputs, and none of the datasets that files were taken from has them all.
-func (f *Finder) isMixed(job *api.JobSpec) bool {
-	return len(job.GetInputs()) > 0 && !slices.ContainsFunc(f.Sources, func(h *catalog.Header) bool {
-		return !slices.ContainsFunc(job.GetInputs(), func(input string) bool { return !f.held[h.GetId()][f.found[input].File] })
+// areSideFiles reports whether the files that have origins tell no jobs apart: each job that reads any reads them all, beside
+// files of the archive. In any other case they keep their datasets, since a merge must not add up jobs over different ones.
+func (f *Finder) areSideFiles(origins map[uint64][]*catalog.Variant, jobs []*api.JobSpec) bool {
+	return !slices.ContainsFunc(jobs, func(job *api.JobSpec) bool {
+		side, archive := map[uint64]bool{}, false
+		for _, input := range job.GetInputs() {
+			if file := f.found[input].File; len(origins[file]) > 0 {
+				side[file] = true
+			} else {
+				archive = true
+			}
+		}
+		return len(side) > 0 && (!archive || len(side) < len(origins))
 	})
 }
 

@@ -2,6 +2,7 @@ package userapi_test
 
 import (
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -44,7 +45,7 @@ func TestListedJobsOverTheArchive(t *testing.T) {
 	})
 }
 
-func TestListedJobsOverUploadsHaveADatasetOnlyIfAllDo(t *testing.T) {
+func TestASideFileMergesNoTwoDatasets(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(*api.Settings) {})
 	for dataset, name := range map[string]string{"data": "a", "mc": "b", "calib": "sf"} {
@@ -53,7 +54,19 @@ func TestListedJobsOverUploadsHaveADatasetOnlyIfAllDo(t *testing.T) {
 	}
 	g.Write(g.Work, "t.yaml", []byte("command: echo {dataset}\njobs: [{inputs: b}]"))
 	g.prints(g.Run("submit", "--file", "t.yaml"), "mc")
-	g.Write(g.Work, "t.yaml", []byte("command: sh -c 'cat {inputs} >o'\noutput: o\njobs: [{inputs: a}, {inputs: [b, sf]}]"))
-	merge := g.Run("merge", g.Run("submit", "--file", "t.yaml"), "--output", "o", "--", "sh", "-c", "cat {parts} | tee {output}")
-	g.prints(merge, "absf")
+	g.Write(g.Archive, "archived", []byte("x"))
+	g.add("archived")
+	for _, jobs := range []string{
+		"{inputs: [a, sf]}, {inputs: [b, sf]}", "{inputs: a}, {inputs: [b, sf]}",
+		"{inputs: [a, archived]}, {inputs: [b, archived]}", "{inputs: archived}, {inputs: b}",
+	} {
+		g.Write(g.Work, "t.yaml", []byte("command: sh -c 'cat {inputs} >o'\noutput: o\njobs: ["+jobs+"]"))
+		merge := g.Run("merge", g.Run("submit", "--file", "t.yaml"), "--output", "o", "--", "sh", "-c", "cat {parts} >{output}")
+		g.Run("wait", merge)
+		out := t.TempDir()
+		g.Run("get", merge, out)
+		if results, _ := filepath.Glob(out + "/*/o"); len(results) != 2 {
+			t.Errorf("the merge of %s has the results %v", jobs, results)
+		}
+	}
 }
