@@ -6,7 +6,7 @@
 
 **Cause.** The merge added twice its parts to a `--disk` that already covered them. A part was held to the limits of a result. Each piece's start was charged.
 
-**Fix.** The merge asks for more only if its parts pass `--disk`. The part of a job that merges is held to `max_output` only step by step, and a piece gives up its other steps before it has more files than a part holds. Only the first piece pays for the start.
+**Fix.** The merge asks for more only if its parts pass `--disk` (see 1484). The part of a job that merges is held to `max_output` only step by step, and a piece gives up its other steps before it has more files than a part holds. Only the first piece pays for the start.
 
 **Test.** `TestLimitsGiveOneOutcomeWholeOrCut` (seeded), `TestNoPartHoldsMoreFilesThanAParcel`, `TestAStartThatOnlyTheCutNeedsIsNotCharged`, and the queue's story `pieces`.
 

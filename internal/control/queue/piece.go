@@ -52,9 +52,10 @@ func (j *Job) Piece(first, end uint32) *Piece {
 		for _, part := range j.Parts() {
 			parts += part.GetSize()
 		}
-		// The job's own disk is for its steps' outputs and their merge, as when it is whole.
-		if disk := p.Needs.GetResources().GetDiskBytes(); parts > disk {
-			p.Room = 2*parts - disk // the result may be as large as its parts
+		// The disk that the job asked for covers its steps' outputs and their merge, as when it is whole, unless the parts
+		// alone pass it. Raises have no say in this, so that each adds to what the merge had.
+		if parts > j.asked.GetResources().GetDiskBytes() {
+			p.Room = 2 * parts // the result may be as large as its parts
 		}
 	case j.Room > 0:
 		for _, size := range j.Sizes[p.From:p.To] {

@@ -176,7 +176,7 @@ func (s *story) reportOp(id *api.AttemptID) *Op {
 		Usage: &api.Usage{SavedS: s.duration("saved").Seconds(), NextStep: uint32(s.number("next")), EndStep: uint32(s.number("end"))},
 	}
 	if r.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
-		r.Part = &api.Part{Region: s.args["region"], Size: 100}
+		r.Part = &api.Part{Region: s.args["region"], Size: int64(cmp.Or(s.number("part"), 100))}
 	}
 	if s.args["lost"] != "" {
 		r.LostParts = []uint32{uint32(s.number("lost"))}
