@@ -9,10 +9,15 @@ With `--save-signal`, a resumed log repeated 2 to 5 of 6,000 lines.
 **Cause.** The log was saved when the pilot next looked, some time after the rename. Only a line inside the log told of a cut. A log could not go back past a save, which might still be reading it.
 
 **Fix.** `get` lists cut logs and does not call them complete, and the leader refuses one as an input. Going back copies what stays.
-While a live save is awaited, the kernel stops the program's first process from within each call that makes a name in the checkpoint's folder (`F_NOTIFY`, with `SIGSTOP` as its signal). The pilot marks the logs, and lets it go on.
+Before a live save the pilot empties the program's pipes, so the save has every line that reached them before the rename.
 
-**Test.** `TestNothingIsOmittedInSilence`, `TestWhatAStepPrintedGoesWithItEvenIfItHadSaved`, `TestTruncatingALogLeavesItsSnapshotsGood`, `TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt`.
+**Test.** `TestNothingIsOmittedInSilence`, `TestWhatAStepPrintedGoesWithItEvenIfItHadSaved`, `TestTruncatingALogLeavesItsSnapshotsGood`.
 
-**Cost.** `get` reads each log once more. A task that is merely talkative has `complete: false`. A live save halts the first process briefly, for up to 0.1 s if others are busy, and takes an inotify instance meanwhile. Not measured.
+**Cost.** `get` reads each log once more. A task that is merely talkative has `complete: false`. Not measured.
 
-**Still open.** The leader knows a cut log by its size, so not after `max_log` has changed. Lines that another process or thread prints at the moment of the rename may repeat, and those still in the program's own buffer are missing. No pilot can know which of them the state accounts for: only the program does. Stopping all its processes would lose the lines that are on their way through a `tee`.
+**Still open.** The leader knows a cut log by its size, so not after `max_log` has changed. With `--save-signal` a resumed log repeats what was printed between the rename and the pilot's next look.
+`TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt` is expected to fail, and so is `known-issues/211-resumed-log-repeats-lines.py`.
+
+**The attempt that failed.** The rename and the printing reach the pilot by different ways, with no order between them. To make one, the kernel stopped the program's first process from within the rename (`F_NOTIFY`, with `SIGSTOP` as its signal), and the pilot marked the logs and let it go on.
+That was exact for one thread that flushes first. But a second thread that saves ran on, and still repeated lines (1481). A program that flushes just after its rename lost a whole buffer (1482). The stop broke system calls in sound programs, and a wrong result was committed (1483). So it was taken out.
+Even a mark exactly at the rename, with no stop, would bring back 1482: only the program knows which lines its state accounts for.

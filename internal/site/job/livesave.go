@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.org/tess/internal/site/sandbox"
 )
 
 // liveSaves takes the saves of a program that goes on running: on a signal it
@@ -30,9 +28,6 @@ type liveSaves struct {
 	// doubted is a new file that waits to be taken until cleared says that the reads before it were sound.
 	doubted fs.FileInfo
 	cleared func() (bool, error)
-
-	halts    *sandbox.Interception // while a save is awaited
-	renaming renaming
 }
 
 // openLiveSaves returns nil for a program that exits to save. The sandbox must be populated.
@@ -56,7 +51,6 @@ func (a *Attempt) openLiveSaves(record record) (*liveSaves, error) {
 func (l *liveSaves) forget() {
 	l.last.Close()
 	l.last, l.lastInfo = l.open()
-	l.intercept()
 }
 
 // open returns what is at the path, if anything that can be read.
@@ -86,10 +80,6 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	if l.last != nil && os.SameFile(info, l.lastInfo) || beingWritten(f) {
 		return false, nil
 	}
-	logs, halted := l.before(info, l.halts.Longest())
-	if l.a.isLongStop(halted) {
-		return false, errStopped
-	}
 	if l.doubted == nil || !os.SameFile(info, l.doubted) || !info.ModTime().Equal(l.doubted.ModTime()) {
 		l.doubted, l.cleared = info, l.a.inputs.doubts()
 	}
@@ -110,8 +100,9 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	state.shape, l.doubted = shapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
-	l.a.advance([]file{state}, position, logs)
-	return true, l.release()
+	l.a.box.Flush() // a resumed program will not print again what came before the rename
+	l.a.advance([]file{state}, position)
+	return true, nil
 }
 
 // beingWritten reports whether some process has f open for writing, which the
@@ -124,22 +115,8 @@ func beingWritten(f *os.File) bool {
 	return errors.Is(err, unix.EAGAIN)
 }
 
-// release ends the halts. It returns errStopped if a pilot that was slow to wake has made a long stop of one.
-func (l *liveSaves) release() error {
-	if l == nil {
-		return nil
-	}
-	l.halts.Close()
-	longest := l.halts.Longest()
-	if l.halts = nil; l.a.isLongStop(longest) {
-		return errStopped
-	}
-	return nil
-}
-
 func (l *liveSaves) close() {
 	if l != nil {
-		_ = l.release() // the run is over
 		l.last.Close()
 		l.work.Close()
 	}

@@ -92,9 +92,7 @@ func (l *log) grow(p []byte) error {
 	return err
 }
 
-func (l *log) keptTail() []byte { return l.tailAt(l.logMark) }
-
-func (l *log) tailAt(m logMark) []byte { return m.tail[max(int64(len(m.tail))-l.tailMax, 0):] }
+func (l *log) keptTail() []byte { return l.tail[max(int64(len(l.tail))-l.tailMax, 0):] }
 
 func (l *log) headReader() io.ReaderAt {
 	if l.file != nil {
@@ -114,13 +112,11 @@ func (l *log) failed() error {
 }
 
 // snapshot is the log as it is now. It stays good unless the log is rewound to before it.
-func (l *log) snapshot() parcel.Source { return l.snapshotAt(l.mark()) }
-
-func (l *log) snapshotAt(m logMark) parcel.Source {
+func (l *log) snapshot() parcel.Source {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	head, length, end := l.headReader(), m.head, l.tailAt(m)
-	if m.written > length+int64(len(end)) {
+	head, length, end := l.headReader(), l.head, l.keptTail()
+	if l.written > length+int64(len(end)) {
 		end = append([]byte(api.LogCut), end...)
 	}
 	return parcel.Source{Name: l.name, Open: func() (io.ReadCloser, error) {

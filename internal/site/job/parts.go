@@ -79,7 +79,7 @@ func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 			outputs = append(outputs, done.outputs...)
 		}
 	}
-	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot(a.printed()).parcel(nil) })
+	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot().parcel(nil) })
 	if err != nil {
 		return nil, err
 	}

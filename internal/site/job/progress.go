@@ -68,12 +68,12 @@ func (a *Attempt) setState(state []file) {
 
 // A restartPoint is the last moment from which the program could start again.
 type restartPoint struct {
-	printed
-	ran time.Duration
+	stdout, stderr logMark
+	ran            time.Duration
 }
 
-func (a *Attempt) markRestartPoint(logs printed) {
-	a.restartPoint = restartPoint{logs, a.ran}
+func (a *Attempt) markRestartPoint() {
+	a.restartPoint = restartPoint{a.stdout.mark(), a.stderr.mark(), a.ran}
 	a.meter.abandoned.take() // no read before it will be made again
 }
 
@@ -84,28 +84,26 @@ func (a *Attempt) fallBack() {
 	a.ran = a.restartPoint.ran
 }
 
-// advance takes a program's new state, and saves it with what had been printed by then.
-func (a *Attempt) advance(state []file, position time.Duration, logs printed) {
+// advance takes a program's new state, and saves it.
+func (a *Attempt) advance(state []file, position time.Duration) {
 	a.position = position
 	a.setState(state)
-	a.markRestartPoint(logs)
-	a.saveWith(logs)
+	a.markRestartPoint()
+	a.save()
 }
 
 // save starts saving the progress so far.
-func (a *Attempt) save() { a.saveWith(a.printed()) }
-
-func (a *Attempt) saveWith(logs printed) {
+func (a *Attempt) save() {
 	if a.stdout.failed() != nil || a.stderr.failed() != nil {
 		a.saver.forgo(a.position)
 		return // a later attempt must not inherit a log with a hole
 	}
-	a.saver.offer(a.snapshot(logs))
+	a.saver.offer(a.snapshot())
 	a.stale = nil
 }
 
-func (a *Attempt) snapshot(logs printed) *save {
-	return &save{progress: a.progress, probation: a.probation, logs: []parcel.Source{a.stdout.snapshotAt(logs.stdout), a.stderr.snapshotAt(logs.stderr)}}
+func (a *Attempt) snapshot() *save {
+	return &save{progress: a.progress, probation: a.probation, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
 }
 
 // saves reports whether the job has progress to keep, and somewhere to keep it.

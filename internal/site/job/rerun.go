@@ -12,7 +12,7 @@ import (
 // or by holding up reads of ever more inputs. Each stop needs a new save, and the inputs are so many, so there is an end to that.
 func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) ([]file, error) {
 	for {
-		a.markRestartPoint(a.printed())
+		a.markRestartPoint()
 		a.stopped = false
 		reach := max(a.meter.abandoned.reach(), 1)
 		outputs, err := run()

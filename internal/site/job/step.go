@@ -152,7 +152,7 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 	}
 	changed, err := differ(a.state, state)
 	if err == nil && changed && len(state) > 0 {
-		a.advance(state, end.position, a.printed())
+		a.advance(state, end.position)
 		return true, nil
 	}
 	a.spool.drop(state)

@@ -44,8 +44,6 @@ func (a *Attempt) catchUp(ctx context.Context) error {
 // fires may cut its work short without a word. It has worked for only a grace or a lead since the save that it waits for, so it loses little by starting again.
 const longStop = time.Second
 
-func (a *Attempt) isLongStop(d time.Duration) bool { return d >= longStop+a.runner.cfg.StopSlack }
-
 var errStopped = errors.New("the program was stopped for a late save")
 
 // followSaves steers a program that does not save by itself.

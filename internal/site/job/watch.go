@@ -62,7 +62,7 @@ func (w *watch) loop(ctx context.Context) error {
 	limit := api.Duration(w.a.b.GetNeeds().GetTimeS())
 	for {
 		if over := w.sleep(w.nap(limit)); over {
-			return w.live.release()
+			return nil
 		}
 		if err := w.record.spoilt(); err != nil && (!w.a.inputs.scouting() || w.a.opts.Notice.given()) {
 			return err
@@ -199,7 +199,7 @@ func (w *watch) terminate() syscall.Signal {
 
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
-	if !w.sentUntil.IsZero() && w.a.isLongStop(time.Since(w.sentUntil)) {
+	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop+w.a.runner.cfg.StopSlack {
 		w.a.startup = cmp.Or(w.a.startup, w.lateAnswer) // or each run would end as soon as it had started
 		return errStopped
 	}
@@ -271,7 +271,7 @@ func (a *Attempt) checkDisk() error {
 	}
 	a.nextDiskCheck = start.Add(max(api.Duration(min(float64(limit-used)/fillRate, 30)), 50*time.Since(start)))
 	if used > limit {
-		return failf(api.Outcome_OUTCOME_OUT_OF_DISK, "the job wrote more than its %s of disk (--disk)", units.Size(limit).Human())
+		return failf(api.Outcome_OUTCOME_OUT_OF_DISK, "the job wrote more than its %s of disk (--disk), which includes shared memory in /dev/shm", units.Size(limit).Human())
 	}
 	return nil
 }
