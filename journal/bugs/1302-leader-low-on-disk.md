@@ -6,7 +6,7 @@
 
 **Cause.** Admission looked only at its own disk, and nothing handed over for that.
 
-**Fix.** Below that limit it hands over to a member that reports at least as much room as it needs itself. So two members cannot pass the lead to and fro.
+**Fix.** Below that limit it hands over to a member that reports at least as much room as it needs itself. So two members cannot pass the lead to and fro for want of room; see also 1402.
 
 **Test.** `TestALeaderThatIsLowOnDiskYieldsToOneWithRoom`.
 

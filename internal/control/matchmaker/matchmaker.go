@@ -117,6 +117,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
+				stores := reach{n.Directory, func(ctx context.Context) uint32 { return storesReached(ctx, n.Directory(), toStores) }, view.storesReachedBy, log.HandOver}
 				err := runLoops(ctx,
 					users.Lead,
 					stranded.Lead,
@@ -125,8 +126,8 @@ func Run(ctx context.Context, n *node.Node) error {
 					},
 					func(ctx context.Context) { archive.Lead(ctx, known) },
 					spaceCollections,
-					room{users.Disk, members.Nodes, log.HandOver}.lead,
-					reach{n.Directory, func(ctx context.Context) uint32 { return storesReached(ctx, n.Directory(), toStores) }, view.storesReachedBy, log.HandOver}.lead,
+					room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}.lead,
+					stores.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
 					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },
 					dispatcher.Lead,

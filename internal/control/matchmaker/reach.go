@@ -45,8 +45,7 @@ func (r reach) lead(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		own := r.own(ctx)
-		if int(own)+2 > len(d.Servers(api.Role_ROLE_STORE, "")) {
+		if !cutOff(d, r.own(ctx)) {
 			good = time.Now()
 		} else if time.Since(good) > d.Lease() {
 			r.yield(ctx, d)
@@ -54,15 +53,37 @@ func (r reach) lead(ctx context.Context) {
 	}
 }
 
-func (r reach) yield(ctx context.Context, d *api.Directory) {
-	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
-	counts := make([]uint32, len(members))
+func cutOff(d *api.Directory, reached uint32) bool {
+	return int(reached)+2 <= len(d.Servers(api.Role_ROLE_STORE, ""))
+}
+
+// survey counts the stores that each of the members reaches, and those that this one does.
+func (r reach) survey(ctx context.Context, members []*api.Node) (counts []uint32, own uint32) {
+	counts = make([]uint32, len(members))
 	var calls sync.WaitGroup
 	for i, m := range members {
 		calls.Go(func() { counts[i] = r.other(ctx, m) })
 	}
 	calls.Wait()
-	own := r.own(ctx) // afterwards, or stores that have just started would seem to answer only the others
+	return counts, r.own(ctx) // afterwards, or stores that have just started would seem to answer only the others
+}
+
+// fallsShort names the members that are cut off from stores, and reach fewer than this one.
+func (r reach) fallsShort(ctx context.Context) (names []string) {
+	d := r.directory()
+	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
+	counts, own := r.survey(ctx, members)
+	for i, m := range members {
+		if counts[i] < own && cutOff(d, counts[i]) {
+			names = append(names, m.GetName())
+		}
+	}
+	return names
+}
+
+func (r reach) yield(ctx context.Context, d *api.Directory) {
+	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
+	counts, own := r.survey(ctx, members)
 	if slices.Max(append(counts, own)) == own {
 		return
 	}

@@ -44,3 +44,20 @@ func TestALeaderYieldsOnlyToOneThatReachesStoresThatItNeeds(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAMemberThatWouldGiveTheLeadBackFallsShort(t *testing.T) {
+	d, reached := new(api.Directory), map[string]uint32{"none": 0, "two": 2, "three": 3, "all": 4}
+	for _, name := range []string{"none", "two", "three", "all"} {
+		d.Nodes = append(d.Nodes, &api.Node{Name: name, Role: api.Role_ROLE_MATCHMAKER}, &api.Node{Name: "store-" + name, Role: api.Role_ROLE_STORE})
+	}
+	for own, want := range map[uint32][]string{4: {"none", "two"}, 2: {"none"}, 0: nil} {
+		got := reach{
+			directory: func() *api.Directory { return d },
+			own:       func(context.Context) uint32 { return own },
+			other:     func(_ context.Context, m *api.Node) uint32 { return reached[m.Name] },
+		}.fallsShort(t.Context())
+		if !slices.Equal(got, want) {
+			t.Errorf("beside a leader that reaches %d stores: %v", own, got)
+		}
+	}
+}

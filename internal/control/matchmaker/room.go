@@ -9,9 +9,10 @@ import (
 
 // A room hands the lead over when this member is too low on disk to take new work, and another is not.
 type room struct {
-	disk     func() (free, wanted int64, err error)
-	nodes    func() []*api.NodeState
-	handOver func(ctx context.Context, avoid ...string)
+	disk       func() (free, wanted int64, err error)
+	nodes      func() []*api.NodeState
+	fallsShort func(context.Context) []string // names the members that would give the lead back for want of stores
+	handOver   func(ctx context.Context, avoid ...string)
 }
 
 func (r room) lead(ctx context.Context) {
@@ -31,6 +32,6 @@ func (r room) lead(ctx context.Context) {
 				avoid = append(avoid, n.Node.GetName())
 			}
 		}
-		r.handOver(ctx, avoid...)
+		r.handOver(ctx, append(avoid, r.fallsShort(ctx)...)...)
 	}
 }
