@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
@@ -201,4 +202,44 @@ func TestAGridStartsAfterItsCertificatesHaveExpired(t *testing.T) {
 	l.complete()
 	l.audit(l.tasks...)
 	awaitHealthy(l.g)
+}
+
+func TestAPlainRetirementWaitsOnlyForTheJobsOfTheOldKey(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Caches, shape.Pilots, shape.Mounts = 2, 2, []string{t.TempDir()}
+	g := gridtest.Start(t, shape)
+	startWaiting := func(flag string) string {
+		task := g.Run("submit", "--", "sh", "-c", `until [ -e "$0" ]; do sleep 0.05; done; echo done`, filepath.Join(shape.Mounts[0], flag))
+		g.Eventually("the job runs", func() bool { return strings.Contains(g.Run("jobs", task), "running") })
+		return task
+	}
+	finish := func(task, flag string) {
+		g.Write(shape.Mounts[0], flag, nil)
+		g.Run("wait", task)
+		if got := g.Run("logs", "--stdout", task+".0"); got != "done" {
+			t.Errorf("the job of the %s key printed %q", flag, got)
+		}
+	}
+	old := startWaiting("old")
+	g.Run("admin", "key", "rotate")
+	rotated := time.Now()
+	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
+	g.Admin = g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: "admin"}))
+	g.Eventually("the one job keeps the old key", func() bool {
+		_, stderr, code := g.Try("admin", "key", "retire")
+		return code == 1 && strings.Contains(stderr, "1 running jobs may need the old key")
+	})
+
+	l := &ledger{t: t, g: g.As("alice")}
+	stop := l.load()
+	margin := registry.Silence(must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))))
+	g.Eventually("new jobs count as having the new key", func() bool { return time.Since(rotated) > 2*margin })
+	young := startWaiting("new")
+	finish(old, "old")
+	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+	l.complete()
+	finish(young, "new")
+	stop()
+	l.audit(l.tasks...)
 }

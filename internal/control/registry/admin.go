@@ -164,7 +164,7 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 	state, err := s.change(ctx, func(next *State) error {
 		if !req.Retire {
 			next.addKey()
-			next.RotatedMs = s.log.Now().UnixMilli()
+			next.dateKey(s.log.Now())
 			return nil
 		}
 		for _, n := range s.Nodes() {

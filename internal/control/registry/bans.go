@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +16,6 @@ import (
 // Revoke implements api.AdminHandler. A ban is of an account, and so of every name that it has logged in with.
 func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
 	_, err := s.change(ctx, func(next *State) error {
-		d := next.Directory
 		switch what := req.What.(type) {
 		case *api.RevokeRequest_TokenId:
 			id := strings.ToLower(what.TokenId)
@@ -27,10 +25,10 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 			next.revoke(id)
 			return nil
 		case *api.RevokeRequest_Ban:
-			return s.ban(d, what.Ban, auth.Caller(ctx))
+			return s.ban(next, what.Ban, auth.Caller(ctx))
 		case *api.RevokeRequest_Unban:
 			names, err := s.namesOf(what.Unban)
-			d.Banned = slices.DeleteFunc(d.Banned, func(name string) bool { return slices.Contains(names, name) })
+			next.setBanned(names, false)
 			return err
 		default:
 			return errors.New("name a token or a user")
@@ -39,7 +37,7 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 	return new(api.RevokeResponse), err
 }
 
-func (s *Service) ban(d *api.Directory, user string, caller *api.Claims) error {
+func (s *Service) ban(next *State, user string, caller *api.Claims) error {
 	if user == api.FirstAdmin {
 		return fmt.Errorf("%s is no person's name: revoke its tokens by the ids in `tess admin token list`", user)
 	}
@@ -47,10 +45,8 @@ func (s *Service) ban(d *api.Directory, user string, caller *api.Claims) error {
 		return err
 	}
 	names, err := s.namesOf(user)
-	for _, name := range names {
-		d.Banned = with(d.Banned, name)
-	}
-	if d.Refuses(caller) {
+	next.setBanned(names, true)
+	if next.Directory.Refuses(caller) {
 		return errors.New("that would ban you, and perhaps leave the grid with no admin: ask another admin")
 	}
 	return err

@@ -106,8 +106,11 @@ func (s *State) judge(t *api.IssuedToken) string {
 	return "valid"
 }
 
-// checkNotSuperseded refuses a server's token if another of its name has joined with a later one.
-func (s *Service) checkNotSuperseded(state *State, c *api.Claims) error {
+// checkNotSuperseded refuses a server's token if another of its name has joined with it, or with a later one.
+func (s *Service) checkNotSuperseded(state *State, c *api.Claims, address string) error {
+	if at := state.Directory.Node(c.GetName()).GetAddress(); state.NodeTokens[c.GetName()] == c.GetId() && at != address {
+		return fmt.Errorf("the %s at %s has joined with this token: issue a new one to bring this folder back", c.GetName(), at)
+	}
 	own, present := new(api.IssuedToken), new(api.IssuedToken) // one that is not listed is from before the list
 	return s.log.View(func(r pebble.Reader) error {
 		_, err := record.Get(r, tokenKeys().Text(c.GetName()).Text(c.GetId()), own)

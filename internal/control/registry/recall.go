@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"fmt"
@@ -32,14 +33,49 @@ func (s *State) recall(lost *api.Directory, members []replica.Member) {
 			s.revoke(id)
 		}
 	}
-	for _, name := range lost.Banned {
-		d.Banned = with(d.Banned, name)
-	}
+	s.recallBans(lost.Banned)
 	for _, name := range lost.Robots {
 		d.Robots = with(d.Robots, name)
 	}
 	// A later key than the backup's is gone, and its number may have been given again.
 	if oldest := slices.Min(lost.KeyIds); oldest <= s.Lost.NewestKey {
 		s.retireKeysBefore(oldest)
+	} else {
+		s.Lost.KeysRetired = true // but without them nobody could call
 	}
+}
+
+// trustsRetiredKey reports whether a key that the lost history retired is still in use.
+func (s *State) trustsRetiredKey() bool {
+	return s.Lost.GetKeysRetired() && s.Masters[s.Lost.NewestKey] != nil
+}
+
+// recallBans puts the bans of a later directory of the lost history in place of those of an earlier one.
+func (s *State) recallBans(banned []string) {
+	d := s.Directory
+	d.Banned, s.Lost.RecalledBans = without(d.Banned, s.Lost.RecalledBans), nil
+	for _, name := range banned {
+		if !slices.Contains(d.Banned, name) && !slices.Contains(s.Lost.Unbanned, name) {
+			d.Banned, s.Lost.RecalledBans = with(d.Banned, name), with(s.Lost.RecalledBans, name)
+		}
+	}
+}
+
+// setBanned records an admin's decision, which no directory of a lost history overrules.
+func (s *State) setBanned(names []string, banned bool) {
+	d := s.Directory
+	d.Banned = without(d.Banned, names)
+	lost := cmp.Or(s.Lost, new(Lost))
+	lost.RecalledBans = without(lost.RecalledBans, names)
+	for _, name := range names {
+		if banned {
+			d.Banned = with(d.Banned, name)
+		} else {
+			lost.Unbanned = with(lost.Unbanned, name)
+		}
+	}
+}
+
+func without(set, words []string) []string {
+	return slices.DeleteFunc(set, func(word string) bool { return slices.Contains(words, word) })
 }

@@ -43,3 +43,44 @@ func TestOnlyTheLostHistorysOwnDenialsAreRecalled(t *testing.T) {
 		}
 	}
 }
+
+// restoredState returns a backup's state, and a function that has a server bring a directory of the history after it.
+func restoredState(t *testing.T) (*State, func(epoch uint64, key uint32, banned ...string)) {
+	s, err := NewState(&api.Layout{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Lost = &Lost{AfterEpoch: 10, BeforeEpoch: 100, NewestKey: 1}
+	return s, func(epoch uint64, key uint32, banned ...string) {
+		d := &api.Directory{Epoch: epoch, Banned: banned, KeyIds: []uint32{key}}
+		d.DenialsMac = s.denialsMAC(d)
+		s.recall(d, nil)
+	}
+}
+
+func TestTheLatestDecisionOnABanStands(t *testing.T) {
+	s, bring := restoredState(t)
+	s.Directory.Banned = []string{"lifted", "old"}
+	s.setBanned([]string{"lifted"}, false)
+	bring(11, 1, "again", "brief", "kept", "lifted", "old")
+	s.setBanned([]string{"again"}, true)
+	bring(13, 1, "kept", "lifted", "old")
+	bring(12, 1, "brief")
+	if got := s.Directory.Banned; !slices.Equal(got, []string{"again", "kept", "old"}) {
+		t.Errorf("%q are banned", got)
+	}
+}
+
+func TestABackupsRetiredKeyIsATroubleUntilItIsRetiredAgain(t *testing.T) {
+	s, bring := restoredState(t)
+	if bring(11, 1); s.trustsRetiredKey() {
+		t.Error("a key that was in use is a trouble")
+	}
+	bring(12, 2)
+	if s.addKey(); !s.trustsRetiredKey() {
+		t.Error("the retired key is no trouble")
+	}
+	if s.retireKeysBefore(2); s.trustsRetiredKey() {
+		t.Error("the trouble outlasts the key")
+	}
+}

@@ -36,7 +36,8 @@ type State struct {
 	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
 	Vocabularies  map[string]uint32      `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
 	Lost          *Lost                  `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
-	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // when the newest key was added
+	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
+	RotatedKey    uint32                 `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,12 +142,22 @@ func (x *State) GetRotatedMs() int64 {
 	return 0
 }
 
+func (x *State) GetRotatedKey() uint32 {
+	if x != nil {
+		return x.RotatedKey
+	}
+	return 0
+}
+
 // Lost is the part of the grid's history that the last restore left out, and that no server has brought back yet.
 type Lost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterEpoch    uint64                 `protobuf:"varint,1,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
 	BeforeEpoch   uint64                 `protobuf:"varint,2,opt,name=before_epoch,json=beforeEpoch,proto3" json:"before_epoch,omitempty"`
-	NewestKey     uint32                 `protobuf:"varint,3,opt,name=newest_key,json=newestKey,proto3" json:"newest_key,omitempty"` // of the backup
+	NewestKey     uint32                 `protobuf:"varint,3,opt,name=newest_key,json=newestKey,proto3" json:"newest_key,omitempty"`         // of the backup
+	KeysRetired   bool                   `protobuf:"varint,4,opt,name=keys_retired,json=keysRetired,proto3" json:"keys_retired,omitempty"`   // that history retired every key of the backup
+	RecalledBans  []string               `protobuf:"bytes,5,rep,name=recalled_bans,json=recalledBans,proto3" json:"recalled_bans,omitempty"` // those that only that history made, sorted
+	Unbanned      []string               `protobuf:"bytes,6,rep,name=unbanned,proto3" json:"unbanned,omitempty"`                             // by an admin since the restore, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +211,27 @@ func (x *Lost) GetNewestKey() uint32 {
 		return x.NewestKey
 	}
 	return 0
+}
+
+func (x *Lost) GetKeysRetired() bool {
+	if x != nil {
+		return x.KeysRetired
+	}
+	return false
+}
+
+func (x *Lost) GetRecalledBans() []string {
+	if x != nil {
+		return x.RecalledBans
+	}
+	return nil
+}
+
+func (x *Lost) GetUnbanned() []string {
+	if x != nil {
+		return x.Unbanned
+	}
+	return nil
 }
 
 // Credential is a command of the Credentials machine. It has one field.
@@ -267,7 +299,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\x91\x05\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xb2\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -281,7 +313,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x04lost\x18\n" +
 	" \x01(\v2\x16.tess.registry.v1.LostR\x04lost\x12\x1d\n" +
 	"\n" +
-	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x1a:\n" +
+	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x12\x1f\n" +
+	"\vrotated_key\x18\f \x01(\rR\n" +
+	"rotatedKey\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -290,13 +324,16 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11VocabulariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"i\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xcd\x01\n" +
 	"\x04Lost\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\x12!\n" +
 	"\fbefore_epoch\x18\x02 \x01(\x04R\vbeforeEpoch\x12\x1d\n" +
 	"\n" +
-	"newest_key\x18\x03 \x01(\rR\tnewestKey\"\x84\x01\n" +
+	"newest_key\x18\x03 \x01(\rR\tnewestKey\x12!\n" +
+	"\fkeys_retired\x18\x04 \x01(\bR\vkeysRetired\x12#\n" +
+	"\rrecalled_bans\x18\x05 \x03(\tR\frecalledBans\x12\x1a\n" +
+	"\bunbanned\x18\x06 \x03(\tR\bunbanned\"\x84\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +

@@ -33,8 +33,9 @@ type Service struct {
 
 	changing sync.Mutex // one change to the state at a time
 
-	mu    sync.Mutex
-	heard map[string]report
+	mu      sync.Mutex
+	heard   map[string]report
+	entered map[string]time.Time // when a pilot of each site last asked for a session
 }
 
 // report is a server's last word to this member.
@@ -45,7 +46,7 @@ type report struct {
 
 // NewService serves the machine, which must be registered with log under Tag.
 func NewService(machine *Machine, log *replica.Replica, q *queue.Queue) *Service {
-	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}}
+	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}, entered: map[string]time.Time{}}
 }
 
 // Servers are the roles that may call Join and Watch.
@@ -80,6 +81,7 @@ func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, 
 	}
 	next := proto.CloneOf(old)
 	next.mend()
+	next.dateKey(s.log.Now())
 	if err := edit(next); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
@@ -107,9 +109,14 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 			return nil, unavailable(fmt.Errorf("matchmaker %s is running at %s", m.Name, m.Address))
 		}
 	}
+	if req.Fallback {
+		if err := s.checkVacant(ctx, caller.GetName(), req.Address); err != nil {
+			return nil, err
+		}
+	}
 	state, err := s.change(ctx, func(next *State) error {
 		if req.Fallback {
-			if err := s.checkNotSuperseded(next, caller); err != nil {
+			if err := s.checkNotSuperseded(next, caller, req.Address); err != nil {
 				return err
 			}
 		}
@@ -129,6 +136,27 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 	return grant, nil
 }
 
+// checkVacant refuses a name whose server still reports from another address.
+func (s *Service) checkVacant(ctx context.Context, name, address string) error {
+	d, asked := s.machine.State().Directory, time.Now()
+	holder := d.Node(name)
+	if holder == nil || holder.Address == address {
+		return nil
+	}
+	reports := func() bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.heard[name].at.After(asked)
+	}
+	if err := s.awaitNone(ctx, func(*api.NodeState) bool { return !reports() && time.Since(asked) < Silence(d) }); err != nil {
+		return unavailable(err)
+	}
+	if reports() {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("another %s is running at %s", name, holder.Address))
+	}
+	return nil
+}
+
 // Watch implements api.GridHandler.
 func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchResponse, error) {
 	changed := s.machine.current.Load().changed
@@ -143,7 +171,7 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	s.mu.Lock()
 	s.heard[name] = report{time.Now(), req.Status}
 	s.mu.Unlock()
-	if state.revokesAll() || state.misjudges(name, req.Status) {
+	if state.revokesAll() || state.keyUndated() || state.misjudges(name, req.Status) {
 		if state, err = s.change(ctx, func(next *State) error { next.learn(name, req.Status); return nil }); err != nil {
 			return nil, err
 		}
@@ -166,11 +194,14 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 	state, caller := s.machine.State(), auth.Caller(ctx)
 	site := state.Directory.Site(caller.Site)
 	if site == nil {
-		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("site %s is not part of the grid", caller.Site))
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s is not part of the grid", caller.Site))
 	}
 	if err := checkName(req.Pilot); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pilot: %w", err))
 	}
+	s.mu.Lock()
+	s.entered[site.Name] = time.Now()
+	s.mu.Unlock()
 	session := state.Keyring().Sign(auth.Relay, &api.Claims{
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
 		OnlyUser: caller.OnlyUser, Id: caller.Id, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),

@@ -263,7 +263,7 @@ func (n *Node) poll(ctx context.Context) error {
 		return err
 	}
 	// Keys come with the directory that lists them: a relay renews each pilot's session once, as it passes that on.
-	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) || forgets(resp.Directory, n.Directory()) {
+	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) || restored(resp.Directory, n.Directory()) {
 		return n.join(ctx)
 	}
 	identity := proto.CloneOf(c.identity)

@@ -28,7 +28,8 @@ func (n *Node) join(ctx context.Context) error {
 	}
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if n.wantsInvitation(err) {
-		req.Fallback = true
+		saved, offered := n.tokenClaims()
+		req.Fallback = saved.GetId() != offered.GetId() // one token may be signed with two keys
 		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
 		switch second, refusal := api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req); {
 		case refusal == nil:
@@ -45,15 +46,22 @@ func (n *Node) join(ctx context.Context) error {
 	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
 }
 
+// tokenClaims returns what the folder's token and the operator's say.
+func (n *Node) tokenClaims() (saved, invited *api.Claims) {
+	saved, _ = auth.Peek(n.controlToken())
+	invited, _ = auth.Peek(n.invitation.Token)
+	return saved, invited
+}
+
 // wantsInvitation reports whether to try the operator's token after that answer to the folder's own.
 func (n *Node) wantsInvitation(answer error) bool {
-	saved, _ := auth.Peek(n.controlToken())
-	invited, _ := auth.Peek(n.invitation.Token)
+	saved, invited := n.tokenClaims()
+	moves := func(from, to string) bool { return to != "" && to != from }
 	switch {
 	case n.controlToken() == n.invitation.Token:
 		return false
 	case answer == nil:
-		return saved.GetSite() != invited.GetSite() || saved.GetRegion() != invited.GetRegion()
+		return moves(saved.GetSite(), invited.GetSite()) || moves(saved.GetRegion(), invited.GetRegion())
 	case connect.CodeOf(answer) == connect.CodePermissionDenied: // a matchmaker that was put out has no place in the group for its folder
 		return n.Role != api.Role_ROLE_MATCHMAKER
 	}
@@ -65,10 +73,13 @@ func lacksKey(answer error) bool {
 	return answer != nil && strings.Contains(answer.Error(), auth.ErrNewerKey.Error())
 }
 
-// forgets reports whether next no longer refuses all that d does. If a restore is the cause, the leader must be told.
-func forgets(next, d *api.Directory) bool {
+// restoreJump is the least step between two epochs that is taken for a restore, which sets the epoch to the time in milliseconds.
+const restoreJump = 1000
+
+// restored reports whether next may come from a backup. The leader must then be told what d refuses, and what it does not.
+func restored(next, d *api.Directory) bool {
 	lacks := func(list, words []string) bool {
 		return slices.ContainsFunc(words, func(word string) bool { _, found := slices.BinarySearch(list, word); return !found })
 	}
-	return lacks(next.Revoked, d.Revoked) || lacks(next.Banned, d.Banned) || lacks(next.Robots, d.Robots)
+	return next.Epoch >= d.Epoch+restoreJump || lacks(next.Revoked, d.Revoked) || lacks(next.Banned, d.Banned) || lacks(next.Robots, d.Robots)
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"testing"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -56,17 +57,41 @@ func TestANewTokenBringsBackAnOldFolder(t *testing.T) {
 		tokens := need(g.Registry.ListTokens(t.Context(), new(api.ListTokensRequest))).Tokens
 		return tokens[len(tokens)-1].IssuedMs > first
 	})
-	start(t.TempDir(), present).Close()
+	successor := start(t.TempDir(), present)
+	stop := serve(successor)
 	g.Settle()
-
-	replaced := start(old.Dir, spare)
-	if err := replaced.Serve(t.Context()); connect.CodeOf(err) != connect.CodePermissionDenied {
-		t.Errorf("with an earlier token than its successor's, a replaced server got %v", err)
+	staysOut := func(token, which string) {
+		t.Helper()
+		replaced := start(old.Dir, token)
+		defer replaced.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := replaced.Serve(ctx); connect.CodeOf(err) != connect.CodePermissionDenied {
+			t.Fatalf("with %s, a replaced server got %v", which, err)
+		}
 	}
-	replaced.Close()
-	serve(start(old.Dir, present))()
+	later := invite(t, g, store, g.Matchmaker.Address)
+	staysOut(later, "a new token while its successor runs")
+	stop()
+	staysOut(spare, "an earlier token than its successor's")
+	staysOut(present, "its successor's token")
+
+	// The old disk is put into the successor's machine.
+	back := need(node.Start(t.Context(), store.Role, node.Options{Dir: old.Dir, Join: present, Listen: successor.Address}))
+	stop = serve(back)
+	g.Settle(back)
+	stop()
 	store.Site = "there"
-	serve(start(old.Dir, invite(t, g, store, g.Matchmaker.Address)))
+	moved := start(old.Dir, invite(t, g, store, g.Matchmaker.Address))
+	stop = serve(moved)
+	g.Settle(moved)
+	stop()
+
+	again := start(old.Dir, invite(t, g, &api.Node{Name: store.Name, Role: store.Role}, g.Matchmaker.Address))
+	serve(again)
+	if err := g.Registry.AwaitFresh(t.Context(), time.Now()); err != nil || g.Directory().Node(store.Name).GetSite() != store.Site {
+		t.Errorf("a spare token that names no site left %v: %v", g.Directory().Node(store.Name), err)
+	}
 }
 
 func TestAnEmptiedMatchmakerFindsThoseThatCallIt(t *testing.T) {
