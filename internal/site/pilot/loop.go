@@ -228,7 +228,7 @@ func (l *loop) review(ctx context.Context, r reply) error {
 		l.failures = 0
 	case r.err != nil && !l.renewing && l.uplink.needsRenewal(r.err, l.failures):
 		l.renewing = true
-		busy := len(l.slots) > 0
+		busy := len(l.slots) > 0 && time.Since(l.heard) < orphanLeases*l.uplink.lease() // its relays may be gone for good
 		l.working.Go(func() {
 			select {
 			case l.renewals <- l.uplink.renewAfter(ctx, r.err, busy):

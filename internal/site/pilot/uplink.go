@@ -96,24 +96,26 @@ func (u *uplink) renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	u.learn(resp.GetSession(), resp.GetDirectory())
 	u.mu.Lock()
-	defer u.mu.Unlock()
 	if u.entered.IsZero() {
 		u.region = resp.GetRegion()
 	}
 	u.entered = time.Now()
-	if u.region != resp.GetRegion() {
+	moved := u.region != resp.GetRegion()
+	u.mu.Unlock()
+	if moved {
 		return errMoved
 	}
+	u.learn(resp.GetSession(), resp.GetDirectory())
 	return nil
 }
 
-// renewAfter is renew after a failed call. A session outlives the key of its
-// site's token, so a pilot that has jobs keeps it for as long as no relay has refused it.
+// renewAfter is renew after a failed call. A session outlives the key of its site's token, and the
+// site's move or removal, so a pilot that has jobs keeps it for as long as no relay has refused it.
 func (u *uplink) renewAfter(ctx context.Context, failure error, busy bool) error {
 	err := u.renew(ctx)
-	if connect.CodeOf(err) != connect.CodeUnauthenticated || dial.Final(failure) || !busy {
+	outlives := errors.Is(err, errMoved) || connect.CodeOf(err) == connect.CodeUnauthenticated || connect.CodeOf(err) == connect.CodeNotFound
+	if !outlives || dial.Final(failure) || !busy {
 		return err
 	}
 	u.mu.Lock()
