@@ -45,3 +45,20 @@ func TestADisplacedJobResumesFromItsSaveAndUsesNoTry(t *testing.T) {
 		t.Errorf("printed %q after %s", got, how)
 	}
 }
+
+func TestAWideJobDisplacesANarrowOne(t *testing.T) {
+	t.Parallel()
+	g := startGrid(t, 1)
+	startPilot(t, g, "two", "--tag", "two")
+	// Small tasks never give way, so this one has 21 jobs. The first never ends, so the wide job can only run in its place.
+	narrow := g.Run("submit", "--count", "21", "--require", "two", "--checkpoint", "state", "--save-every", "1s", "--", "sh", "-c",
+		`trap 'echo saved > state; exit 85' TERM; [ $TESS_JOB = 0 ] || exit 0; sleep 3600 & wait`)
+	g.Eventually("the other jobs have committed", func() bool {
+		return strings.Count(g.Run("jobs", narrow, "--state", "committed"), fmt.Sprint("\n", narrow, ".")) == 20
+	})
+	g.Eventually("the narrow job runs", func() bool { return strings.Contains(g.Run("jobs", narrow, "--state", "running"), narrow+".0") })
+	stops := func() int { return strings.Count(outcomes(attempts(t, g, narrow, 0)), "STOPPED") }
+	before := stops()
+	g.Run("wait", g.Run("submit", "--count", "1", "--require", "two", "--cores", "2", "--", "true"))
+	g.Eventually("the narrow job has given way", func() bool { return stops() > before })
+}

@@ -1,6 +1,8 @@
 package pilot_test
 
 import (
+	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -45,4 +47,40 @@ func TestPilotDrainsBeforeItsEnd(t *testing.T) {
 	}
 	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Settled: []*api.AttemptID{b.GetId()}}
 	must(t, s.gone())
+}
+
+// A starved machine may not start and stop a program within a short life, so longer ones are tried.
+func TestPilotStopsARunningProgramBeforeItsEnd(t *testing.T) {
+	s := newGrid(t, 60)
+	for life := 8 * time.Second; life < 3*time.Minute; life *= 2 {
+		mark, end := fmt.Sprintf("%d.%d", 900+life/time.Second, os.Getpid()), time.Now().Add(life)
+		s.startPilot(pilot.Config{AnyUser: true, End: end, Notice: life})
+		b := s.binding(0, "ada", "exec sleep "+mark)
+		var ran, handedBack bool
+		for limit := time.After(life + time.Minute); len(s.left) == 0; {
+			select {
+			case c := <-s.calls:
+				resp := &api.SyncResponse{Seq: c.GetSeq()}
+				if reports := c.GetReports(); len(reports) > 0 {
+					handedBack = handedBack || reports[0].GetOutcome() == api.Outcome_OUTCOME_RECLAIMED && time.Now().Before(end) && !sleeping(mark)
+					resp.Settled = []*api.AttemptID{b.GetId()}
+				} else if len(c.GetHeld()) == 0 {
+					resp.Bindings = []*api.Binding{b}
+				}
+				time.AfterFunc(20*time.Millisecond, func() { c.answer <- resp })
+				ran = ran || sleeping(mark)
+			case <-time.After(20 * time.Millisecond):
+			case <-limit:
+				t.Fatal("the pilot outstays its end")
+			}
+		}
+		must(t, s.gone())
+		if sleeping(mark) {
+			t.Fatal("the program outlives its pilot")
+		}
+		if ran && handedBack {
+			return
+		}
+	}
+	t.Error("no pilot stopped its program and said so before its end")
 }
