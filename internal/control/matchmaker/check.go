@@ -66,6 +66,9 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 	if found.stranded != "" {
 		add(checkServer, "%s", found.stranded)
 	}
+	for _, text := range slices.Concat(found.troubles, unserved(state)) {
+		add(checkServer, "%s", text)
+	}
 	for _, site := range state.Sites {
 		if site.Problem != "" {
 			add(checkSite, "site %s is failing: %s", site.Name, site.Problem)
@@ -193,4 +196,33 @@ func hasStandIn(state *api.GridState, n *api.Node) bool {
 		}
 	}
 	return false
+}
+
+// unserved names the sites that lend, and whose region has no cache or is about to lose its last relay.
+// A last cache may be drained, since that is how it hands its saves over before it is replaced.
+func unserved(state *api.GridState) (texts []string) {
+	for _, site := range state.Sites {
+		if site.Pilots == 0 || site.Draining || site.Region == "" {
+			continue
+		}
+		var caches, leaving, staying int
+		for _, n := range state.Nodes {
+			switch {
+			case n.Node.Region != site.Region:
+			case n.Node.Role == api.Role_ROLE_CACHE:
+				caches++
+			case n.Node.Role == api.Role_ROLE_RELAY && n.Node.Draining:
+				leaving++
+			case n.Node.Role == api.Role_ROLE_RELAY && n.Up:
+				staying++
+			}
+		}
+		if caches == 0 {
+			texts = append(texts, fmt.Sprintf("site %s has pilots, and region %s has no cache: add one, or drain the site", site.Name, site.Region))
+		}
+		if leaving > 0 && staying == 0 {
+			texts = append(texts, fmt.Sprintf("site %s has pilots, and region %s has no relay that is up and not draining: add one, or drain the site", site.Name, site.Region))
+		}
+	}
+	return texts
 }

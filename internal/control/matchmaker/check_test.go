@@ -64,3 +64,31 @@ func TestEachCheckHasAnAlert(t *testing.T) {
 		}
 	}
 }
+
+func TestASiteThatLendsNeedsACacheAndARelayThatStays(t *testing.T) {
+	const cache, relay = 0, 1
+	for name, c := range map[string]struct {
+		change func(*api.GridState)
+		want   int
+	}{
+		"served":             {func(*api.GridState) {}, 0},
+		"last cache drains":  {func(s *api.GridState) { s.Nodes[cache].Node.Draining = true }, 0},
+		"cache is elsewhere": {func(s *api.GridState) { s.Nodes[cache].Node.Region = "us" }, 1},
+		"last relay drains":  {func(s *api.GridState) { s.Nodes[relay].Node.Draining = true }, 1},
+		"site drains too":    {func(s *api.GridState) { s.Nodes[relay].Node.Draining, s.Sites[0].Draining = true, true }, 0},
+		"no pilots":          {func(s *api.GridState) { s.Nodes, s.Sites[0].Pilots = nil, 0 }, 0},
+		"one of two drains": {func(s *api.GridState) {
+			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_RELAY, Region: "eu", Draining: true}})
+		}, 0},
+	} {
+		state := &api.GridState{Sites: []*api.SiteState{{Name: "s", Region: "eu", Pilots: 1}}}
+		for _, role := range []api.Role{api.Role_ROLE_CACHE, api.Role_ROLE_RELAY} {
+			state.Nodes = append(state.Nodes, &api.NodeState{Node: &api.Node{Name: role.Word(), Role: role, Region: "eu"}, Up: true})
+		}
+		c.change(state)
+		group := replica.Status{Members: slices.Repeat([]replica.Member{{Voter: true, Healthy: true}}, 3)}
+		if got := findProblems(state, evidence{group: group, audit: &audit{}}, time.Now()); len(got) != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

@@ -22,8 +22,9 @@ type evidence struct {
 	group      replica.Status
 	abstaining map[string]string // why a matchmaker does not vote, by name
 	stores     storePoll
-	stranded   string // why the origins that are down or draining cannot be done without
-	audit      *audit // nil unless there is one of the stores as they are
+	stranded   string   // why the origins that are down or draining cannot be done without
+	troubles   []string // that the registry knows of
+	audit      *audit   // nil unless there is one of the stores as they are
 }
 
 // gather asks the stores and matchmakers, and corrects their states by the answers.

@@ -93,6 +93,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	state.Nodes = o.members.Nodes()
 	found := o.gather(ctx, state.Nodes, r)
 	found.stranded = o.stranded(ctx, state.Nodes)
+	found.troubles = o.members.Troubles()
 	state.Leader = found.group.Leader
 	return state, findProblems(state, found, time.Now()), nil
 }
