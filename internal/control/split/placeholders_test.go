@@ -78,6 +78,8 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 	}
 	for _, formula := range []string{
 		"job:04d", "1000+job", "job + 1", "(job+1)*10", "2*job + 1:03d", "slice/slices", "mass:.1f", "job:>4", "job!r", "inputs[0]", "input.name", "int(mass)*2",
+		"1000+job:d", "10_000+job", "job + 1:d", "1000+job:4", "1e3+job", "job^2", "job << 8", "1<<job", "job: 04d", " job:04d ", "job:d", "job:%04d",
+		"mass:+.2e", "job:,", "round(mass, 1)", "str(job).zfill(4)", "0x10|job",
 	} {
 		for _, script := range []string{
 			`a "%s"`, `a "x_%s.root" | awk '{print $2}'`, `awk -v "s=%s" '{print s}'`, `ls | xargs a "%s"`, `awk 'BEGIN{srand(%s)}'`, `S="%s"; jq . f`,
@@ -88,7 +90,12 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 			}
 		}
 	}
-	for _, script := range []string{`a "{ job }"`, `a {offset+job}`, `a {input%.root} | awk 1`, `a {job:4} | jq .`, `a --seed {seed} | awk 1`} {
+	for _, script := range []string{
+		`a "{ job }"`, `a {offset+job}`, `a {input%.root} | awk 1`, `a {job:4} | jq .`, `a --seed {seed} | awk 1`,
+		`a m_{offset+job}`, `a m_{mass*2}`, `a m_{2+mass}`, `perl gen.pl {offset+job}`, `perl gen {job:4}`, `perl -w gen.pl -e {seed}`, `tclsh a.tcl {seed}`,
+		`awk -v s={offset+job} 1`, `awk -v s={seed} 1`, `awk -f a.awk {seed}`, `awk 1 f_{job:4}`, `ls | xargs a {job:4}`,
+		`printf 'a\n{n+1}'`, `printf 'a\nseed{offset+job}'`, `a '#bf{mass:.1f}'`, `a '#bf{job+1}'`, `a {print}`,
+	} {
 		if check(script) == nil {
 			t.Errorf("%s is accepted", script)
 		}
@@ -100,6 +107,9 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 		`perl -e '$h{ job } = 1; s{job/out}{x}; map { $_ + 1 } @a'`, `a '{"job": 1}' '{job: 1}' '{ "n" : 2 }'`,
 		`{ job; }; f() { ./job -n 1; }; echo ${job:-1} ${n%.x} $(({job} + 1)) {1..{n}}`, "{ job -n\n}",
 		`a 'N_{b-jet}' '#it{Z + jet}' '#splitline{jet mass}{Events / job}' '#bf{mass (GeV)}'`, `python3 -c 'print(f"{a + 1} {b:04d}")'`,
+		`col() { awk "$1" f; }; col '{print}'`, `echo '{print}' >a.awk; awk -f a.awk f`, `awk 'NR==1{next}' f`, `Rscript -e 'sapply(1:{n}, function(n) { n * 2 })'`,
+		`a '#sigma_{0-jet}' '$\frac{1}{n - 1}$' '#sqrt{n^2}' 'm_{Z+jet}' '\text{Events / job}'`, `a '{n: 0.5}' '{jet: a}' {job,n}.txt`,
+		`ls | xargs -I{f} perl a.pl {f}`, `perl -I lib -ne '$h{key}++' f`, `perl a.pl | jq '{name}'`,
 	} {
 		if err := check(script); err != nil {
 			t.Errorf("%s: %v", script, err)

@@ -30,13 +30,23 @@ var (
 	endsMacro   = regexp.MustCompile(`[#\\][A-Za-z]+(\[\d+\]|\{[^{}]*\})?$`)
 	runsSed     = regexp.MustCompile(`(^|[\s/;|&(])sed(\s|$)`)
 	// ownBraces finds a program that takes {word} as its own code or marker.
-	ownBraces = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
+	ownBraces  = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
+	ownMarkers = regexp.MustCompile(`(^|[\s/;|&(])(xargs|parallel)(\s|$)`)
+	runsJq     = regexp.MustCompile(`(^|[\s/;|&(])[jy]q(\s|$)`)
+	// scriptFile is two words that end with the file in which such a program's code is, so that what follows is not code.
+	scriptFile = regexp.MustCompile(`^(\S*/)?(perl|tclsh) [^-]|^-f \S+\.(awk|jq)$|^\S+ [\w./-]+\.(pl|tcl)$`)
+	assignment = regexp.MustCompile(`^[\w-]+=[^=]`)
+	// endsTeX leaves out what may start with an escape, as \nseed does.
+	endsTeX      = regexp.MustCompile(`(#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+(\[\d+\]|[_^]?\{[^{}]*\})?[_^]?$`)
+	endsFunction = regexp.MustCompile(`\bfunction ?\([^()]*\) *$`)
+	awkWords     = []string{"print", "next", "exit", "getline", "nextfile"}
 )
 
 // Braces lists the names in braces of a command, less a shell's own ${name}.
 func Braces(words []string) (braces []Brace) {
 	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces.MatchString)
 	sed := slices.ContainsFunc(words, runsSed.MatchString) // whose commands are single letters
+	jq := slices.ContainsFunc(words, runsJq.MatchString)
 	for i, whole := range commandArguments(words) {
 		word, arguments := whole.text, []argument{whole}
 		if i == script {
@@ -56,8 +66,13 @@ func Braces(words []string) (braces []Brace) {
 		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
 			if before, inside := word[:m[0]], word[m[2]:m[3]]; !strings.HasSuffix(before, "$") {
 				b := Brace{Name: inside, Title: endsSymbol.MatchString(before) && !endsFile.MatchString(word[m[1]:])}
-				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title
-				b.Formula = formulaOf(inside, foreign && !outside[inside], b.Title || endsMacro.MatchString(before))
+				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title && (!foreign || !slices.Contains(awkWords, inside))
+				if !endsFunction.MatchString(before) {
+					b.Formula = formulaOf(inside, setting{
+						code: foreign && !outside[inside], jq: jq,
+						title: b.Title || endsMacro.MatchString(before), tex: endsTeX.MatchString(before) && !endsFile.MatchString(word[m[1]:]),
+					})
+				}
 				braces = append(braces, b)
 			}
 		}
@@ -71,10 +86,16 @@ type argument struct {
 }
 
 func commandArguments(words []string) (arguments []argument) {
-	code := false
-	for _, word := range words {
-		code = code || ownBraces.MatchString(word)
-		arguments = append(arguments, argument{word, code})
+	code, markers := false, false
+	for i, word := range words {
+		markers = markers || ownMarkers.MatchString(word)
+		if ownBraces.MatchString(word) {
+			code = true
+		} else if i > 0 && scriptFile.MatchString(words[i-1]+" "+word) {
+			code = false
+		}
+		value := assignment.MatchString(word) && isPlain.MatchString(word) // as of awk -v
+		arguments = append(arguments, argument{word, markers || code && !value})
 	}
 	return arguments
 }
@@ -113,7 +134,7 @@ func Resembled(word string, known []string) string {
 	if slices.Contains(known, word) {
 		return word
 	}
-	if !name.MatchString(strings.ReplaceAll(word, "-", "_")) || slices.Contains([]string{"print", "next", "exit", "getline", "nextfile"}, word) { // awk's
+	if !name.MatchString(strings.ReplaceAll(word, "-", "_")) || slices.Contains(awkWords, word) {
 		return ""
 	}
 	word = strings.ToLower(word)

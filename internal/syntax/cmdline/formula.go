@@ -6,11 +6,11 @@ import (
 	"strings"
 )
 
+// These follow Python's f-strings, from which people bring the habit.
 const (
-	operand  = `[-( ]*(\d+(\.\d+)?|[A-Za-z_]\w*(\.[A-Za-z_]\w*|\[-?\d+\])*)[) ]*`
-	operator = `([-+%]|\*\*?|//?)`
-	// format leaves out what jq would take for a value, as in {job:1}.
-	format = `(![rs])?(:(.?[<>^]\d+[a-z]?|0\d+|\d*\.?\d+[a-z%]))?`
+	operand  = `[-+~( ]*(\.?\d[\w.]*|[A-Za-z_]\w*)([) ]|\.[A-Za-z_]\w*(\([^()]*\))?|\[-?\d+\])*`
+	operator = `([-+%^&|]|\*\*?|//?|<<|>>| (if|else) )`
+	format   = `(![rsa])?(:%?(.?[<>^=])?[-+ ]?#?\d*[,_]?(\.\d+)?[A-Za-z%]?)? *`
 )
 
 var (
@@ -18,43 +18,71 @@ var (
 	arithmetic = regexp.MustCompile(`^` + operand + `(` + operator + operand + `)*` + format + `$`)
 	statement  = regexp.MustCompile(`^ *(printf?|exit|return)\b`)
 	loneName   = regexp.MustCompile(`^[- ]*\w+ *$`)
-	conversion = regexp.MustCompile(`\b(int|float|str)\(`)
-	variable   = regexp.MustCompile(`(?:^|[^\w.:!<>^])([A-Za-z_]\w*)`)
+	function   = regexp.MustCompile(`\b(int|float|str|abs|round|min|max|pow|len|hex)\(`)
+	variable   = regexp.MustCompile(`(?:^|[^\w.])([A-Za-z_]\w*)`)
 	suffixed   = regexp.MustCompile(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;\s]+$`)
+	yamlPair   = regexp.MustCompile(`^ *[\w.-]+: (0|[1-9]\d*|\d*\.\d+|[A-Za-z])? *$`)
+	jqPair     = regexp.MustCompile(`^ *\w+: ?-?(0|[1-9]\d*|\d*\.\d+) *$`)
 )
+
+// A setting is what braces stand in.
+type setting struct {
+	code  bool // what may be the code of a program that has braces of its own
+	jq    bool // and that program may be jq
+	title bool // what may be a title, or the name of a file
+	tex   bool // what can only be a title, since a command of TeX or TLatex leads it
+}
 
 // A Formula is a format or an expression in braces, as {job:04d} and {1000 + job} are.
 type Formula struct {
+	setting
+	lead  string // a name that starts it and has more joined on
 	names []string
-	// strict is set where other words are likely to make it code or a title, as in #it{Z + jet}.
-	strict bool
+	sum   bool // it has nothing that is out of place in a title
 }
 
-// formulaOf reads what is inside braces, which may stand in another program's code or in a title.
-func formulaOf(inside string, code, title bool) Formula {
-	if m := suffixed.FindStringSubmatch(inside); m != nil && !code && (title || !arithmetic.MatchString(inside)) {
-		return Formula{names: m[1:]}
+func formulaOf(inside string, in setting) Formula {
+	f := Formula{setting: in, sum: !strings.ContainsAny(inside, "*%:!")}
+	if m := suffixed.FindStringSubmatch(inside); m != nil && !in.code {
+		f.lead = m[1]
 	}
-	inside = conversion.ReplaceAllString(inside, "(")
-	if !arithmetic.MatchString(inside) || statement.MatchString(inside) || code && loneName.MatchString(inside) {
-		return Formula{}
+	if function.MatchString(inside) {
+		inside = strings.ReplaceAll(function.ReplaceAllString(inside, "("), ",", "+")
 	}
-	f := Formula{strict: code || title}
-	expression, _, _ := strings.Cut(inside, ":")
-	for _, m := range variable.FindAllStringSubmatch(expression, -1) {
+	if !arithmetic.MatchString(inside) || statement.MatchString(inside) || yamlPair.MatchString(inside) ||
+		in.code && (loneName.MatchString(inside) || in.jq && jqPair.MatchString(inside)) {
+		return f
+	}
+	if end := strings.IndexAny(inside, ":!"); end >= 0 {
+		inside = inside[:end]
+	}
+	for _, m := range variable.FindAllStringSubmatch(inside, -1) {
 		f.names = append(f.names, m[1])
 	}
 	return f
 }
 
 // Of returns the known name that the formula works on, or "".
-func (f Formula) Of(known []string) (found string) {
-	for _, name := range slices.Backward(f.names) {
-		if slices.Contains(known, name) {
-			found = name
-		} else if f.strict {
+// In code and in titles, other words show that it is no formula, as in #it{Z + jet}.
+func (f Formula) Of(known []string) string {
+	isKnown := func(name string) bool { return slices.Contains(known, name) }
+	counts := func(name string) bool { return slices.Contains(known, name) && (name == "job" || name == "slice") }
+	if f.tex && f.sum { // labels are the words of titles too, as in #sigma_{0-jet}
+		isKnown = counts
+	}
+	if isKnown(f.lead) {
+		return f.lead
+	}
+	if slices.ContainsFunc(f.names, func(name string) bool { return !isKnown(name) }) {
+		switch {
+		case f.code || f.tex:
 			return ""
+		case f.title:
+			isKnown = counts
 		}
 	}
-	return found
+	if i := slices.IndexFunc(f.names, isKnown); i >= 0 {
+		return f.names[i]
+	}
+	return ""
 }
