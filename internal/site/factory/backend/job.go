@@ -31,10 +31,10 @@ type Job struct {
 func (j Job) Log(name string) string { return filepath.Join(j.Logs, name+".log") }
 
 // timedSetup takes the time of a setup off the pilot's, since the machine's has begun. A setup may set the clock.
-const timedSetup = `read -r tess_began tess_rest </proc/uptime
+const timedSetup = `IFS=. read -r tess_began tess_rest </proc/uptime
 %s
-read -r tess_now tess_rest </proc/uptime
-tess_left=$((%d + ${tess_began%%.*} - ${tess_now%%.*}))
+IFS=. read -r tess_now tess_rest </proc/uptime
+tess_left=$((%d + tess_began - tess_now))
 [ "$tess_left" -gt 0 ] || { echo "pilot.setup took all of pilot.time" >&2; exit 1; }`
 
 // script is a shell script that ends by running the pilot after the words of launcher.

@@ -28,6 +28,16 @@ func TestASetupsTimeIsTakenOffThePilots(t *testing.T) {
 	}
 }
 
+func TestASetupMayLeaveIFSChanged(t *testing.T) {
+	for _, setup := range []string{"IFS=:", "IFS=", "IFS=.", "unset IFS", "set -u"} {
+		job := Job{Program: "echo", TokenFile: "token", Time: time.Hour, Setup: setup}
+		out, err := exec.Command("/bin/sh", "-c", job.script("a", "", "exec")).CombinedOutput()
+		if err != nil || !regexp.MustCompile(`--lifetime 3\d{3}s `).Match(out) {
+			t.Errorf("after %s the pilot got %s: %v", setup, out, err)
+		}
+	}
+}
+
 func TestASetupsHelperDoesNotKeepALocalPilotsPlace(t *testing.T) {
 	job := newJob(t, t.TempDir())
 	job.Setup = "while [ -d '" + job.Logs + "' ]; do sleep 0.1; done &"
