@@ -124,7 +124,7 @@ type OfferResponse struct {
 	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                           // those that joined and no longer hold one; each is named at least once
 	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                     // the most memory and disk, and all the tags, of those heard lately; unset if there are none
 	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`              // the leader is new, and pilots that it has not heard may still hold a lease
-	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // the longest job that any of those connected would take now; 0 if none has an end
+	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -18,6 +18,10 @@ import (
 // offerCycles is how many of its factory's cycles an offer stands for.
 const offerCycles = 3
 
+// hostCycles is for how many cycles after its last new pilot a factory's next is expected on the same host.
+// After that one is tried, since the site may have others.
+const hostCycles = 32
+
 // A factory is what one has last offered.
 type factory struct {
 	until    float64
@@ -27,6 +31,7 @@ type factory struct {
 	left     []string        // its pilots that have been forgotten since
 	known    map[string]bool // its pilots that were heard then
 	hosts    [2]string       // of the last two of them that were new
+	quiet    int             // offers since the last
 }
 
 func madeBy(factory, pilot string) bool {
@@ -63,8 +68,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		}
 		f.steady = !m.Reclaimable && req.GetLendable() > 0
 		r.sched.SetSupply(key, m, int(req.GetLendable()))
-		if f.hosts[0] != "" && f.hosts[0] == f.hosts[1] { // the next is likely to start there too
-			m.Place = place(at.name, f.hosts[0], "")
+		if host := f.likelyHost(); host != "" {
+			m.Place = place(at.name, host, "")
 		}
 		if !r.storesFull && !at.draining {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
@@ -77,15 +82,23 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 // noteHosts carries on from the factory's last offer.
 func (f *factory) noteHosts(s *site, name string) {
 	last := cmp.Or(s.factories[name], &factory{})
-	f.known, f.hosts = map[string]bool{}, last.hosts
+	f.known, f.hosts, f.quiet = map[string]bool{}, last.hosts, last.quiet+1
 	for _, p := range s.pilots {
 		if madeBy(name, p.name) && p.request != nil {
 			f.known[p.name] = true
 			if !last.known[p.name] {
-				f.hosts = [2]string{f.hosts[1], p.request.GetMachine().GetHost()}
+				f.hosts, f.quiet = [2]string{f.hosts[1], p.request.GetMachine().GetHost()}, 0
 			}
 		}
 	}
+}
+
+// likelyHost is where the factory's next pilot is expected to start, or "".
+func (f *factory) likelyHost() string {
+	if f.hosts[0] != f.hosts[1] || f.quiet >= hostCycles {
+		return ""
+	}
+	return f.hosts[0]
 }
 
 // steadyLenders names the sites whose factories offer machines that are never reclaimed.
@@ -113,8 +126,8 @@ func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
 			resp.Left = append(resp.Left, p.name)
 		} else {
 			resp.Connected = append(resp.Connected, p.name)
-			resp.LongestS = max(resp.GetLongestS(), p.request.GetTimeLeftS())
 		}
+		resp.LongestS = max(resp.GetLongestS(), p.firstLeft)
 		resp.Largest = resp.GetLargest().Widened(p.request.GetMachine())
 	}
 	slices.Sort(resp.Connected)

@@ -25,6 +25,7 @@ type pilot struct {
 	tally        tally            // what it adds to its site's
 	version      string           // as which it is in that
 	heard        float64
+	firstLeft    float64 // the time that it had left when it was first heard; 0 if it has no end
 	hungUp       float64 // when its connection broke; 0 if it has not
 	expired      bool
 	dismissed    bool // it is to leave once its attempts have ended
@@ -122,6 +123,9 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 	u := urgent
 	if len(req.GetReports()) == 0 && len(req.GetHeld()) > 0 && !req.GetLeaving() && !p.expired {
 		u = routine
+	}
+	if p.request == nil && !req.GetLeaving() {
+		p.firstLeft = req.GetTimeLeftS()
 	}
 	p.request, p.relay, p.open, p.fresh = req, rel, true, true
 	p.session, p.heard, p.hungUp, p.expired = ask.GetPilot(), r.now, 0, false

@@ -48,7 +48,7 @@ type experience struct {
 func (x *experience) most() size { return x.newer.widened(x.older) }
 
 // learn takes a cycle's answer, and how many pilots have joined in all. It reports whether the answer was to a hope that a pilot has now tested.
-func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Duration) (tested bool) {
+func (x *experience) learn(answer *api.OfferResponse, joins int) (tested bool) {
 	largest, before := answer.GetLargest(), x.most()
 	tested = joins > x.joins && (x.trying || x.joins == 0)
 	x.tags = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.tags, largest.GetTags()))))
@@ -64,11 +64,7 @@ func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Dura
 	if joins-x.newerSince >= remembered {
 		x.older, x.newer, x.newerSince = x.newer, size{}, joins
 	}
-	heard := size{memory: largest.GetTotal().GetMemoryBytes(), disk: largest.GetTotal().GetDiskBytes()}
-	if left := answer.GetLongestS(); left > 0 {
-		heard.seconds = left + cycle.Seconds() // for which it may have run already
-	}
-	x.newer = x.newer.widened(heard)
+	x.newer = x.newer.widened(size{largest.GetTotal().GetMemoryBytes(), largest.GetTotal().GetDiskBytes(), answer.GetLongestS()})
 	if now := x.most(); now.memory/2 > before.memory || now.disk/2 > before.disk || now.seconds/2 > before.seconds {
 		x.trials = 0
 	}
@@ -82,10 +78,16 @@ func (x *experience) trialDue() bool {
 // least ignores a zero, which is unknown.
 func least[T int64 | float64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// request describes a pilot that has no more than had.
-func (f *Factory) request(had size, lendable int, problem string) *api.OfferRequest {
-	p := f.cfg.Pilot
-	tags := slices.Concat(api.BuildTags(), f.cfg.tags, f.seen.tags)
+// request describes a pilot like those that have joined, or for a trial, the best that the site's file allows.
+func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRequest {
+	p, had := f.cfg.Pilot, f.seen.most()
+	tags := slices.Concat(f.cfg.tags, f.seen.tags)
+	if trial {
+		had = size{}
+	}
+	if trial || f.seen.joins == 0 || len(f.seen.tags) == 0 { // pilot.program may be of another release
+		tags = append(tags, api.BuildTags()...)
+	}
 	if len(f.seen.tags) == 0 { // until a pilot has shown whether it can isolate its jobs, and on what processor
 		tags = append(tags, api.SoftwareTag)
 		if !slices.ContainsFunc(tags, func(tag string) bool { return strings.HasPrefix(tag, api.ArchTag) }) {
@@ -113,7 +115,7 @@ func (f *Factory) consult(ctx context.Context, now time.Time, ended map[string]*
 			return nil, err
 		}
 		f.hear(now, answer, ended)
-		if !f.seen.learn(answer, f.joins, f.cfg.Cycle.Std()) {
+		if !f.seen.learn(answer, f.joins) {
 			return answer, nil
 		}
 	}
@@ -123,7 +125,7 @@ func (f *Factory) consult(ctx context.Context, now time.Time, ended map[string]*
 func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(f.cfg.Cycle.Std(), 5*time.Second))
 	defer cancel()
-	likely, allowed := f.request(f.seen.most(), lendable, problem), f.request(size{}, lendable, problem)
+	likely, allowed := f.request(false, lendable, problem), f.request(true, lendable, problem)
 	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, likely)
 	if err != nil {
 		return nil, fmt.Errorf("ask the matchmaker: %w", err)

@@ -24,7 +24,7 @@ func (fits demand) Offer(_ context.Context, req *api.OfferRequest) (*api.OfferRe
 func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
 	const lendable = 10
 	enough := size{memory: 16e9, disk: 100e9, seconds: 11 * 3600}
-	for lack, had := range map[string]size{"memory": {8e9, 100e9, 11 * 3600}, "disk": {16e9, 1e8, 11 * 3600}, "time": {16e9, 100e9, 3600}} {
+	for lack, had := range map[string]size{"memory": {8e9, 100e9, 11 * 3600}, "disk": {16e9, 1e8, 11 * 3600}, "time": {16e9, 100e9, 3600}, "a little time": {16e9, 100e9, 5*3600 - 0.5}} {
 		cfg := &Config{Cycle: units.Duration(time.Second), Pilot: PilotConfig{Cores: 4, Memory: 16e9, Time: units.Duration(12 * time.Hour)}}
 		f := &Factory{policy: policy{cfg: cfg}, demand: demand(func(req *api.OfferRequest) bool {
 			total := req.GetMachine().GetTotal()
@@ -36,11 +36,11 @@ func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				f.seen.learn(answer, f.joins, time.Second)
+				f.seen.learn(answer, f.joins)
 				if n := int(answer.GetWanted()); n > 0 {
 					started, f.joins = started+n, f.joins+n
 					largest := &api.Machine{Tags: []string{"t"}, Total: &api.Resources{MemoryBytes: had.memory, DiskBytes: had.disk}}
-					f.seen.learn(&api.OfferResponse{Largest: largest, LongestS: had.seconds}, f.joins, time.Second)
+					f.seen.learn(&api.OfferResponse{Largest: largest, LongestS: had.seconds}, f.joins)
 				}
 			}
 			return started
@@ -64,9 +64,35 @@ func TestAFactoryOffersEitherProcessorUntilItKnows(t *testing.T) {
 		amd        bool
 	}{{nil, nil, true}, {[]string{arm}, nil, false}, {nil, []string{arm}, false}} {
 		f := &Factory{policy: policy{cfg: &Config{tags: c.file}}, seen: experience{tags: c.seen}}
-		if tags := f.request(size{}, 1, "").GetMachine().GetTags(); slices.Contains(tags, amd) != c.amd || !slices.Contains(tags, arm) {
+		if tags := f.request(true, 1, "").GetMachine().GetTags(); slices.Contains(tags, amd) != c.amd || !slices.Contains(tags, arm) {
 			t.Errorf("%+v: it offers %q", c, tags)
 		}
+	}
+}
+
+func TestAFactoryOfOlderPilotsOffersItsOwnBuildsTagsOnlyInTrials(t *testing.T) {
+	f := &Factory{policy: policy{cfg: &Config{}}, demand: demand(func(req *api.OfferRequest) bool {
+		return slices.Contains(req.GetMachine().GetTags(), api.SafeguardsTag)
+	})}
+	run := func(cycles int, tags ...string) (started int) {
+		for range cycles {
+			answer, err := f.offer(t.Context(), 10, "")
+			if err != nil {
+				t.Fatal(err)
+			}
+			f.seen.learn(answer, f.joins)
+			if n := int(answer.GetWanted()); n > 0 {
+				started, f.joins = started+n, f.joins+n
+				f.seen.learn(&api.OfferResponse{Largest: &api.Machine{Tags: tags}}, f.joins)
+			}
+		}
+		return started
+	}
+	if n := run(2*trialCycles, api.PacksTag); n != 11 {
+		t.Errorf("it started %d older pilots, for a first 10 and one trial", n)
+	}
+	if run(trialCycles<<trialDoublings, api.BuildTags()...); run(1, api.BuildTags()...) != 10 {
+		t.Error("it does not lend again once its pilots are upgraded")
 	}
 }
 
