@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -154,6 +155,7 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 	if path, ok := strings.CutPrefix(o.join, "@"); ok {
 		cfg.Hide = append(cfg.Hide, path)
 	}
+	cfg.Elsewhere = filepath.SplitList(os.Getenv("TESS_FACTORY_PATHS"))
 	if o.cloud != "" || o.cloudAddress != "" {
 		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
 			return cfg, usagef("--cloud: %w", err)

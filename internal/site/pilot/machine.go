@@ -57,7 +57,7 @@ func (p *Pilot) inspect() error {
 	if cfg.Apptainer != "" {
 		tags = append(tags, api.ApptainerTag)
 	}
-	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer)); err != nil {
+	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer), cfg.Elsewhere...); err != nil {
 		return err
 	}
 	slices.Sort(tags)

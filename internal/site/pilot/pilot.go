@@ -40,6 +40,7 @@ type Config struct {
 	Tags        []string
 	Mounts      []string
 	Hide        []string // from jobs, besides Dir
+	Elsewhere   []string // those of Hide that are another machine's, if they are missing
 	CVMFS       []string // repositories to offer, as REPO or REPO=FOLDER
 	Apptainer   string   // the program that runs images; empty looks for one
 	Reclaimable bool

@@ -11,8 +11,8 @@ import (
 )
 
 // CheckMounts refuses a layout in which jobs would see a secret once it is renewed, or could not enter a mount.
-// optional has all the Mounts that tenants may ask for.
-func (h *Host) CheckMounts(optional map[string]string) error {
+// optional has all the Mounts that tenants may ask for. elsewhere has the hidden paths that are another machine's, unless they are here now.
+func (h *Host) CheckMounts(optional map[string]string, elsewhere ...string) error {
 	if h.isolation != nil {
 		return nil //nolint:nilerr // without isolation nothing is mounted
 	}
@@ -25,6 +25,9 @@ func (h *Host) CheckMounts(optional map[string]string) error {
 		return err
 	}
 	for _, path := range h.secrets.named {
+		if !exists(path) && slices.Contains(elsewhere, path) {
+			continue
+		}
 		if err := h.checkSecret(path, whole, plan); err != nil {
 			return err
 		}
@@ -46,6 +49,10 @@ func (h *Host) checkSecret(path string, whole, plan []mount) error {
 	file := places[len(places)-1]
 	// The last is how the kernel names a shell's here-document.
 	if len(targets(whole, file)) == 0 || exists(file+"/.") || h.who.cannotRead(file) || strings.HasSuffix(file, " (deleted)") {
+		return nil
+	}
+	// Factories of every release name their own machine's files, which are mostly in its system folders.
+	if !exists(file) && !slices.ContainsFunc(whole, func(m mount) bool { return m.Shared && within(file, m.Source) }) {
 		return nil
 	}
 	for _, place := range places {

@@ -121,3 +121,16 @@ func TestPlanningGrowsInStepWithEmptyFolders(t *testing.T) {
 		t.Errorf("10 folders take %.0f allocations, and 900 take %.0f", few, many)
 	}
 }
+
+func TestAnotherMachinesPathsAreNotRefused(t *testing.T) {
+	site := t.TempDir()
+	crowd(t, site)
+	must(t, os.Chmod(site, 0o755))
+	dir, token := site+"/factory", site+"/token"
+	h := newHost(t, Config{Dir: apart(t) + "/cells", Mounts: []string{site}, Hide: []string{dir, token, "/etc/tess/missing.token", "/etc/missing.token"}})
+	must(t, h.CheckMounts(nil, dir, token))
+	put(t, token, "secret")
+	if err := h.CheckMounts(nil, dir, token); err == nil {
+		t.Error("a token that is on this machine after all is not refused")
+	}
+}
