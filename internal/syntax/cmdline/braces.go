@@ -39,7 +39,7 @@ var (
 	// endsTeX leaves out what may start with an escape, as \nseed does.
 	endsTeX      = regexp.MustCompile(`(#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+(\[\d+\]|[_^]?\{[^{}]*\})?[_^]?$`)
 	endsFunction = regexp.MustCompile(`\bfunction ?\([^()]*\) *$`)
-	awkWords     = []string{"print", "next", "exit", "getline", "nextfile"}
+	awkWord      = regexp.MustCompile(`^(print|next|exit|getline|nextfile)$`)
 )
 
 // Braces lists the names in braces of a command, less a shell's own ${name}.
@@ -66,7 +66,7 @@ func Braces(words []string) (braces []Brace) {
 		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
 			if before, inside := word[:m[0]], word[m[2]:m[3]]; !strings.HasSuffix(before, "$") {
 				b := Brace{Name: inside, Title: endsSymbol.MatchString(before) && !endsFile.MatchString(word[m[1]:])}
-				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title && (!foreign || !slices.Contains(awkWords, inside))
+				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title && (!foreign || !awkWord.MatchString(inside))
 				if !endsFunction.MatchString(before) {
 					b.Formula = formulaOf(inside, setting{
 						code: foreign && !outside[inside], jq: jq,
@@ -134,7 +134,7 @@ func Resembled(word string, known []string) string {
 	if slices.Contains(known, word) {
 		return word
 	}
-	if !name.MatchString(strings.ReplaceAll(word, "-", "_")) || slices.Contains(awkWords, word) {
+	if !name.MatchString(strings.ReplaceAll(word, "-", "_")) || awkWord.MatchString(word) {
 		return ""
 	}
 	word = strings.ToLower(word)
