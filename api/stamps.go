@@ -20,6 +20,9 @@ func StampOrigin(key string) string {
 	return origin
 }
 
+// CopiesDiffer stands for the hash of a file whose copies have different bytes.
+const CopiesDiffer = "\x00"
+
 // StampedBy returns the origins that have given stamps, in order.
 func StampedBy(stamps map[string]uint64) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(stamps)), func(key string) bool { return StampOrigin(key) != key })

@@ -13,9 +13,6 @@ import (
 // These are the rules of a proven append. A cache may hold the bytes of any entry that has been read, so a listing
 // shares such an entry only on proof: a sound stamp that was seen with those bytes, or their hash. An adler32 is none.
 
-// CopiesDiffer stands for the hash of a file whose origins have different bytes.
-const CopiesDiffer = "\x00"
-
 // A sighting is a listed file, with what the origins have said of it.
 type sighting struct {
 	*api.File
@@ -35,7 +32,7 @@ func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
 }
 
 // agreed reports whether every copy that has a stamp was just read, and all had the same bytes.
-func (v sighting) agreed() bool { return len(v.hash) > 0 && string(v.hash) != CopiesDiffer }
+func (v sighting) agreed() bool { return len(v.hash) > 0 && string(v.hash) != api.CopiesDiffer }
 
 // registerProven is register under these rules.
 func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64 {
@@ -231,6 +228,20 @@ func Witnesses(r pebble.Reader, entry *api.File) (seen []string, anyOrigin bool,
 		replaces = replaces || other.GetSize() == entry.GetSize() && len(other.GetHash()) > 0
 	}
 	return seen, unseen && replaces, nil
+}
+
+// Unseen reports whether no entry of a listed file's path has been read, or has a stamp.
+func Unseen(r pebble.Reader, f *api.File) (bool, error) {
+	place := &Place{}
+	if _, err := record.Get(r, placeKey(f), place); err != nil {
+		return false, err
+	}
+	for _, s := range place.GetRegistrations() {
+		if entry, err := File(r, s.GetFile()); err != nil || len(entry.GetHash())+len(s.GetStamps())+len(s.GetUncompared()) > 0 {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // Lags reports whether an origin's copy is one that an entry was made to replace, and is not known to have the same bytes.

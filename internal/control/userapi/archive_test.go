@@ -79,6 +79,8 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 	g.check(os.Mkdir(b+"/run", 0o755))
 	g.refuses(`"run" is empty at the origin b`, "dataset", "add", "d", "run")
 	g.refuses(`"run" is empty`, "dataset", "add", "d", "run/2025")
+	g.refuses(`"run" is empty at the origin b`, "dataset", "add", "d", "--skip-empty-folders", "run")
+	g.refuses(`"run" is empty`, "dataset", "add", "d", "--skip-empty-folders", "run/2025")
 
 	g.Write(b, "run/2025/b", nil)
 	g.check(os.Mkdir(g.Archive+"/run/unused", 0o755))
@@ -93,10 +95,14 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/2025", "run/unused")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/{2025,unused}/*")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/*")
+	for _, paths := range [][]string{{"run/2025", "run/unused"}, {"run/{2025,unused}/*"}, {"run/*"}} {
+		g.refuses(`"run/unused" is empty`, append([]string{"dataset", "add", "d", "--skip-empty-folders"}, paths...)...)
+	}
 	g.refuses("nothing in the archive matches", "dataset", "add", "d", "run/{2025,2052}/*")
 	g.refuses(`matches "run/*/typo*"`, "dataset", "add", "d", "run/*/{a,typo}*")
 	g.check(os.Remove(g.Archive + "/run/2026/a"))
 	g.refuses(`has had "run/2026/a"`, "dataset", "add", "d", "run")
+	g.refuses(`has had "run/2026/a"`, "dataset", "add", "d", "--skip-empty-folders", "run")
 	g.adds("run/2025/b", "--skip-empty-folders", "run/*/b")
 
 	g.check(os.Symlink("v2", g.Archive+"/linked/latest"), os.Link(g.Archive+"/linked/v2/a", g.Archive+"/linked/v2/hard"))

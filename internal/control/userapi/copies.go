@@ -34,6 +34,9 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
 	return read(ctx, svc, func(r pebble.Reader) (*api.CompareResponse, error) {
 		seen, anyOrigin, err := catalog.Witnesses(r, entry)
+		if req.GetWhole() && !anyOrigin {
+			return resp, err
+		}
 		for _, n := range others {
 			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(seen, n.GetName()), anyOrigin) {
 				resp.Awaited = append(resp.Awaited, n.GetName())

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -233,7 +232,7 @@ func (svc *Service) checkAliases(ctx context.Context, copies []*api.File) error 
 	svc.fetchHashes(ctx, files)
 	for _, f := range files {
 		const disputed = "%q is a link to another of these files at only some of %v, and its copies %s"
-		if string(f.GetHash()) == catalog.CopiesDiffer {
+		if string(f.GetHash()) == api.CopiesDiffer {
 			return invalid(disputed, f.GetPath(), f.GetOrigins(), "differ: wait for the mirror to catch up")
 		} else if len(f.GetHash()) == 0 || slices.ContainsFunc(f.GetOrigins(), func(o string) bool { return f.GetStamps()[o] == 0 }) {
 			return invalid(disputed, f.GetPath(), f.GetOrigins(), "could not be compared in time: name only one path to each file")

@@ -45,6 +45,9 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		if files, err = svc.pick(ctx, files, doubtful); err != nil {
 			return err
 		}
+		if err := svc.findCopies(ctx, l.files); err != nil {
+			return err
+		}
 		fresh, err := svc.uncompared(ctx, l.files, claimant)
 		svc.fetchHashes(ctx, append(files, fresh...))
 		return err
@@ -56,6 +59,19 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 	if l.strict && !svc.Known(queue.Abandoning) {
 		return errUpgrading
 	}
+	return err
+}
+
+// findCopies gives stamps to a list's files that no origin has been seen with, so that the first read knows whose copies to wait for.
+func (svc *Service) findCopies(ctx context.Context, files []*api.File) error {
+	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	files, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		if f.Adler32 != nil || len(f.GetStamps()) > 0 || len(holders(origins, f)) < 2 {
+			return false, nil
+		}
+		return catalog.Unseen(r, f)
+	})
+	svc.askStamps(ctx, files)
 	return err
 }
 
@@ -111,7 +127,7 @@ func (svc *Service) fetchHashes(ctx context.Context, files []*api.File) {
 	_ = turns.Wait()
 }
 
-// presentHash returns nil if an origin does not tell, and catalog.CopiesDiffer if the copies differ.
+// presentHash returns nil if an origin does not tell, and api.CopiesDiffer if the copies differ.
 func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) (hash []byte) {
 	origins := slices.DeleteFunc(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return f.GetStamps()[n.GetName()] == 0 })
 	for len(origins) > 0 {
@@ -122,7 +138,7 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 			case len(answer.GetHash()) == 0:
 				return nil
 			case hash != nil && !bytes.Equal(hash, answer.GetHash()):
-				return []byte(catalog.CopiesDiffer)
+				return []byte(api.CopiesDiffer)
 			default:
 				hash = answer.GetHash()
 			}
@@ -135,11 +151,28 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 // fetchStamps adds to the files the stamps that origins give in time. A file with no adler32 gets none if an origin that
 // may have a newer version has not told, since a mirror's stamp would tie it to the old bytes.
 func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) error {
+	answers := svc.askStamps(ctx, files)
+	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	unsure, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		seen, _, err := catalog.Witnesses(r, f)
+		return f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
+			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(seen, n.GetName()), true)
+		}), err
+	})
+	for _, f := range unsure {
+		f.Stamps = nil
+	}
+	return err
+}
+
+type copyAt struct{ origin, path string }
+
+// askStamps adds to the files the stamps that origins give in time, and returns who has answered for which.
+func (svc *Service) askStamps(ctx context.Context, files []*api.File) map[copyAt]*api.HashResponse {
 	asked := make(map[string]*api.File, len(files))
 	for _, f := range files {
 		asked[f.GetPath()] = f
 	}
-	type copyAt struct{ origin, path string }
 	answers := map[copyAt]*api.HashResponse{}
 	told, unproven := &api.HashResponse{}, &api.HashResponse{Unproven: true}
 	brief, cancel := context.WithTimeout(ctx, proofPatience)
@@ -158,15 +191,5 @@ func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) error {
 			}
 		}
 	})
-	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
-	unsure, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
-		seen, _, err := catalog.Witnesses(r, f)
-		return f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
-			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(seen, n.GetName()), true)
-		}), err
-	})
-	for _, f := range unsure {
-		f.Stamps = nil
-	}
-	return err
+	return answers
 }

@@ -2,6 +2,7 @@ package userapi_test
 
 import (
 	"fmt"
+	"hash/adler32"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,18 +15,24 @@ import (
 	"example.org/tess/api"
 )
 
-// A mirror is the archive of the origin b, on a server that can fail.
+// A mirror is the archive of an origin, on a server that can fail.
 type mirror struct {
 	dir           string
 	down, noBytes atomic.Bool
+	sums          atomic.Bool // it tells adler32s
 }
 
-func (g grid) addMirror() *mirror {
+func (g grid) addMirror() *mirror { return g.addMirrorAs("b") }
+
+func (g grid) addMirrorAs(origin string) *mirror {
 	m := &mirror{dir: g.TempDir()}
 	g.Write(m.dir, "other", nil)
 	g.Write(g.Archive, "other", nil)
 	dav := &webdav.Handler{FileSystem: webdav.Dir(m.dir), LockSystem: webdav.NewMemLS()}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if data, err := os.ReadFile(m.dir + r.URL.Path); err == nil && m.sums.Load() && r.Header.Get("Want-Digest") != "" {
+			w.Header().Set("Digest", fmt.Sprintf("adler32=%08x", adler32.Checksum(data)))
+		}
 		if m.down.Load() || m.noBytes.Load() && r.Method == http.MethodGet {
 			http.Error(w, "maintenance", http.StatusServiceUnavailable)
 		} else {
@@ -33,7 +40,7 @@ func (g grid) addMirror() *mirror {
 		}
 	}))
 	g.Cleanup(server.Close)
-	g.addOrigin("b", server.URL)
+	g.addOrigin(origin, server.URL)
 	return m
 }
 
@@ -96,6 +103,45 @@ func TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach(t *testing.T) {
 	g.Write(g.Archive, "f", []byte("new"))
 	b.down.Store(false)
 	g.prints(task, "new")
+}
+
+func TestAChecksumDoesNotShowThatAMirrorIsCurrent(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b, c := g.addMirror(), g.addMirrorAs("c")
+	for _, name := range []string{"f", "unchanged"} {
+		g.Write(b.dir, name, []byte("old"))
+		g.Write(c.dir, name, []byte("old"))
+	}
+	g.Write(g.Work, "list", []byte("f\t3\n"))
+	g.gives("old", g.add("f"), "f")
+	b.noBytes.Store(true)
+	unchanged := g.add("unchanged")
+	c.sums.Store(true)
+	g.Write(b.dir, "f", []byte("new"))
+	b.down.Store(true)
+	g.gives("old", unchanged, "unchanged") // against rot the checksum is enough
+
+	task := g.awaitsCopy(g.add("--from", "list"), "f")
+	g.Write(c.dir, "f", []byte("new"))
+	b.noBytes.Store(false)
+	b.down.Store(false)
+	g.prints(task, "new")
+}
+
+func TestTheCopiesOfAListsFilesHaveTheirSay(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "rotten", []byte("goof"))
+	g.Write(b.dir, "rotten", []byte("good"))
+	g.Write(g.Archive, "alone", []byte("1"))
+	g.Write(g.Work, "rotten", []byte("rotten\t4\n"))
+	g.Write(g.Work, "alone", []byte("alone\t1\n"))
+	rotten, alone := g.add("--from", "rotten"), g.add("--from", "alone")
+	b.down.Store(true)
+	g.gives("1", alone, "alone")
+	g.awaitsCopy(rotten, "rotten")
 }
 
 func TestAListNamesEachFileOnce(t *testing.T) {

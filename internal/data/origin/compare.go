@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -31,7 +32,10 @@ const (
 	hashAbandoned = 15 * time.Second
 )
 
-var errBadCopy = errors.New("it is not a good copy")
+var (
+	errBadCopy      = errors.New("it is not a good copy")
+	errCopiesDiffer = errors.New("its data servers have different bytes")
+)
 
 // A hashing is one reading of a file for another's sake.
 type hashing struct {
@@ -49,7 +53,9 @@ func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashRespo
 	p := s.trees.hashing(req)
 	select {
 	case <-p.done:
-		if p.err != nil {
+		if errors.Is(p.err, errCopiesDiffer) {
+			return &api.HashResponse{Hash: []byte(api.CopiesDiffer)}, nil
+		} else if p.err != nil {
 			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
 			unproven := errors.Is(p.err, archive.ErrUnproven)
 			final := errors.Is(p.err, errBadCopy) || errors.Is(p.err, archive.ErrMissing) || errors.Is(p.err, archive.ErrInvalid)
@@ -84,7 +90,8 @@ func (t *trees) hashing(req *api.HashRequest) *preparation {
 	return p
 }
 
-// hashAsItIs fails for a copy that lacks the checksum that its archive keeps. It keeps nothing, and reports nothing.
+// hashAsItIs fails for a copy that lacks the checksum that its archive keeps, or with none, differs from another data server's.
+// It keeps nothing, and reports nothing.
 func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) (*content.Tree, error) {
 	name, err := archive.Clean(file.GetPath())
 	if err != nil {
@@ -102,8 +109,21 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 	tree, sum, err := hashCopy(ctx, p, t.archive, file)
 	if err == nil && kept != nil && *kept != sum {
 		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
+	} else if err == nil && kept == nil && hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
+		err = errCopiesDiffer
 	}
-	return tree, err
+	return tree, cmp.Or(err, ctx.Err())
+}
+
+// hashServers hashes the copies that can be read, if the archive has several.
+func hashServers(ctx context.Context, p *preparation, listed archive.Entry, file *api.File) poll {
+	hashes := poll{}
+	for i := 0; len(listed.Copies) > 1 && i < len(listed.Copies); i++ {
+		if tree, _, err := hashCopy(ctx, p, listed.Copies[i], file); err == nil {
+			hashes[fmt.Sprint(listed.Copies[i])] = tree.Hash[:]
+		}
+	}
+	return hashes
 }
 
 func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *api.File) (_ *content.Tree, sum uint32, _ error) {
@@ -138,7 +158,9 @@ func (p poll) has(hash content.Hash) bool {
 // dissent describes a copy that has another hash, if there is one.
 func (p poll) dissent(hash content.Hash) string {
 	for _, where := range slices.Sorted(maps.Keys(p)) {
-		if !bytes.Equal(p[where], hash[:]) {
+		if string(p[where]) == api.CopiesDiffer {
+			return fmt.Sprintf("has copies that differ on the data servers of %s, and nothing says which is right (mend or remove the wrong one)", where)
+		} else if !bytes.Equal(p[where], hash[:]) {
 			return fmt.Sprintf("has BLAKE3 hash %s, the copy at %s has %x, and nothing says which is right (mend or remove the wrong one)", hash, where, p[where])
 		}
 	}
@@ -146,14 +168,14 @@ func (p poll) dissent(hash content.Hash) string {
 }
 
 // startPoll has the other origins read their copies. Its result waits for them, and adds this archive's own if it has several.
-// With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain.
-func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, strict bool) (func() (poll, error), error) {
+// With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain. With whole, its archive has a checksum for it.
+func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, whole, strict bool) (func() (poll, error), error) {
 	var hashes poll
 	var err error
 	var asking sync.WaitGroup
 	first := make(chan error, 2)
 	asking.Go(func() {
-		hashes, err = t.askOrigins(ctx, file, strict, sync.OnceFunc(func() { first <- nil }))
+		hashes, err = t.askOrigins(ctx, file, whole, strict, sync.OnceFunc(func() { first <- nil }))
 		first <- err
 	})
 	if strict {
@@ -167,22 +189,20 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 		p.watchdog.Pause()
 		asking.Wait()
 		p.watchdog.Resume()
-		for i := 0; err == nil && len(listed.Copies) > 1 && i < len(listed.Copies); i++ {
-			if tree, _, err := hashCopy(ctx, p, listed.Copies[i], file); err == nil {
-				hashes[fmt.Sprint(listed.Copies[i])] = tree.Hash[:]
-			}
+		if err == nil {
+			maps.Copy(hashes, hashServers(ctx, p, listed, file))
 		}
 		return hashes, err
 	}, nil
 }
 
 // askOrigins calls begun once the others are reading. It does without one that is away or stays silent, unless with strict the leader awaits it.
-func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, begun func()) (poll, error) {
+func (t *trees) askOrigins(ctx context.Context, file *api.File, whole, strict bool, begun func()) (poll, error) {
 	hashes, d := poll{}, t.node.Directory()
 	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
 		return hashes, nil
 	}
-	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text()}
+	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text(), Whole: whole}
 	for moved, failures := time.Now(), 0; ; {
 		resp, err := t.copies.Compare(ctx, req)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
@@ -205,8 +225,12 @@ func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, beg
 		}
 		awaited := slices.DeleteFunc(resp.GetAwaited(), func(origin string) bool { return !strict || hashes["origin "+origin] != nil })
 		if away := slices.DeleteFunc(slices.Clone(awaited), func(origin string) bool { return resp.GetAnswers()[origin].GetPending() }); len(away) > 0 {
-			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared (bring that origin back, or drain it)",
-				file.GetPath(), strings.Join(away, " and ")))
+			advice := "bring that origin back, or drain it"
+			if resp.GetAnswers()[away[0]].GetUnproven() {
+				advice = "mount its disk, or remove the folder there if it was emptied on purpose"
+			}
+			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared (%s)",
+				file.GetPath(), strings.Join(away, " and "), advice))
 		}
 		begun()
 		if !pending || len(awaited) == 0 && time.Since(moved) > max(d.Lease()/4, 3*hashHold) {
