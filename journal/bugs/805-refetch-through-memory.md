@@ -10,7 +10,7 @@
 
 **Test.** `cache.TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce`.
 
-**Cost.** If only the cache has lost the leader, a job that was bound meanwhile has no pin there, and may have to fetch its input once more.
+**Cost.** If only the cache has lost the leader, a job that was bound meanwhile has no pin there, and may have to fetch its input once more: see [1468](1468-restart-lost-the-pins.md).
 
 **Still open.** Beside pins. When pins and the file exceed disk and memory together, a second reader must evict a bound job's block, fetch again, or wait for a pin to go.
 Waiting was tried. A reader whose own file is pinned, and which reads a block twice, then waits for ever.

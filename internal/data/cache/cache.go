@@ -58,6 +58,10 @@ type Cache struct {
 	fitness *fitness
 	// suspects are the servers, by name, that failed a run which no other could supply.
 	suspects sync.Map
+	// recalled says that a peer needs this cache back, though it is cut off.
+	recalled atomic.Bool
+	// ranked says that a leader has told it the pins, which do not outlast a restart.
+	ranked atomic.Bool
 	// passed is when a run was last sent through memory; nil if none has been.
 	passed atomic.Pointer[time.Time]
 	passes passes

@@ -17,6 +17,8 @@ import (
 const (
 	// reachPath asks a cache whether it is fit and reaches the server of that name.
 	reachPath = "/v1/reaches/"
+	// recallQuery makes that a call for help, which a cache answers even if it has stepped aside for another server.
+	recallQuery = "recall"
 	// cutLooks is how many looks in a row, a patience apart, must find a server to be in reach of others only.
 	cutLooks = 3
 )
@@ -36,19 +38,35 @@ func (c *Cache) reaches(ctx context.Context, server *api.Node) bool {
 
 func (c *Cache) serveReach(w http.ResponseWriter, r *http.Request) {
 	server := c.node.Directory().Node(r.PathValue("server"))
-	if role := server.GetRole(); role != api.Role_ROLE_ORIGIN && role != api.Role_ROLE_STORE || c.unfit() || !c.reaches(r.Context(), server) {
+	recall := r.URL.Query().Has(recallQuery) && c.onlyCutOff()
+	if role := server.GetRole(); role != api.Role_ROLE_ORIGIN && role != api.Role_ROLE_STORE || c.unfit() && !recall || !c.reaches(r.Context(), server) {
 		w.WriteHeader(http.StatusServiceUnavailable)
+	} else if recall {
+		c.recalled.Store(true)
 	}
 }
 
+func (c *Cache) onlyCutOff() bool {
+	problems := c.problems()
+	c.fitness.mu.Lock()
+	defer c.fitness.mu.Unlock()
+	return slices.Equal(problems, []string{c.fitness.reasons[cutOff]})
+}
+
 // peerReaches reports whether another of the region's caches could stand in for this one with a server.
+// If no fit one could, it recalls those that have stepped aside: caches that are cut off from different servers take turns.
 func (c *Cache) peerReaches(ctx context.Context, server *api.Node) bool {
+	path := reachPath + server.GetName()
+	return c.peerAnswersOK(ctx, path) || !c.unfit() && c.peerAnswersOK(ctx, path+"?"+recallQuery)
+}
+
+func (c *Cache) peerAnswersOK(ctx context.Context, path string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.originPatience())
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(c.members.current().list.GetNodes()), func(n *api.Node) bool { return n.GetName() == c.node.Name })
 	answers := make(chan bool, len(peers))
 	for _, peer := range peers {
-		go func() { answers <- c.members.answersOK(ctx, "https://"+peer.GetAddress()+reachPath+server.GetName()) }()
+		go func() { answers <- c.members.answersOK(ctx, "https://"+peer.GetAddress()+path) }()
 	}
 	return slices.ContainsFunc(peers, func(*api.Node) bool { return <-answers })
 }
@@ -62,7 +80,7 @@ func (m *members) answersOK(ctx context.Context, url string) bool {
 	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 }
 
-// watchSources follows the suspects until each is in reach again, or has left.
+// watchSources follows the suspects until each is in reach again, or has left, or until a peer recalls this cache.
 func (c *Cache) watchSources(ctx context.Context) error {
 	looks := map[string]int{}
 	for {
@@ -70,6 +88,10 @@ func (c *Cache) watchSources(ctx context.Context) error {
 		case <-time.After(c.patience()):
 		case <-ctx.Done():
 			return nil
+		}
+		if c.recalled.Swap(false) {
+			c.suspects.Clear()
+			clear(looks)
 		}
 		reason := ""
 		for key := range c.suspects.Range {

@@ -15,6 +15,7 @@ import (
 // that is stored is not fetched again. But the jobs may all be waiting, or the leader be gone, so not for ever:
 // its blocks then pass through memory. Fetching a block again and again is worse than the chance that a pin is still
 // on its way, so a block that has passed already takes the place of unpinned ones, even if the leader is silent.
+// A cache that has heard from no leader since it started does not know which those are.
 
 const (
 	// roomLeases is how long a reader waits for room.
@@ -30,7 +31,7 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
 	}
-	if first, _ := r.file.Missing(from, end); errors.Is(err, blockstore.ErrEvicting) && c.passes.has(r.entry.GetId(), first) {
+	if first, _ := r.file.Missing(from, end); errors.Is(err, blockstore.ErrEvicting) && c.ranked.Load() && c.passes.has(r.entry.GetId(), first) {
 		if run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
 			return run, err
 		}

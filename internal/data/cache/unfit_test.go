@@ -75,9 +75,9 @@ func TestACacheThatCannotReadItsBlocksStepsAside(t *testing.T) {
 	}
 }
 
-func TestACacheThatAloneIsCutOffStepsAside(t *testing.T) {
-	r := newRegion(t, shortLease, 1, 1, 1<<30)
-	var cut atomic.Bool
+// startCutOff starts a cache that cannot reach an origin while cut is set.
+func (r *region) startCutOff(name string, from *origin) (c *testCache, cut *atomic.Bool) {
+	t, cut := r.t, new(atomic.Bool)
 	cut.Store(true)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		server, err := net.Dial("tcp", req.Host)
@@ -90,25 +90,43 @@ func TestACacheThatAloneIsCutOffStepsAside(t *testing.T) {
 			return
 		}
 		defer caller.Close()
-		if !cut.Load() || req.Host != r.origins[0].node.Address {
+		if !cut.Load() || req.Host != from.node.Address {
 			_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
 			_, _ = io.Copy(caller, server)
 		}
 	}))
 	t.Cleanup(proxy.Close)
-	who := &api.Node{Name: "cut", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}
+	who := &api.Node{Name: name, Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}
 	addresses, err := node.FreeAddresses(1)
 	must(t, err)
 	n, err := node.Start(t.Context(), who.Role, node.Options{
 		Dir: t.TempDir(), Join: r.Invitation(who), Listen: addresses[0], Capacity: who.CapacityBytes, Proxy: proxy.URL, Log: r.Matchmaker.Log,
 	})
 	must(t, err)
-	c := &testCache{}
+	c = &testCache{}
 	c.Cache, err = New(n, Config{Capacity: who.CapacityBytes})
 	must(t, err)
 	r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
 	r.caches[n.Name] = c
+	return c, cut
+}
+
+func TestACacheThatIsCutOffComesBackForAPeerThatIsToo(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 0, 1<<30)
+	first, _ := r.startCutOff("first", r.origins[0])
+	second, _ := r.startCutOff("second", r.origins[1])
+	r.settle()
+	first.suspects.Store("o0", true)
+	r.awaitProblem(first, "cannot reach the origin o0")
+	second.suspects.Store("o1", true)
+	r.awaitProblem(second, "cannot reach the origin o1")
+	r.awaitProblem(first, "")
+}
+
+func TestACacheThatAloneIsCutOffStepsAside(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	c, cut := r.startCutOff("cut", r.origins[0])
 	r.settle()
 	r.read(r.ownedBy(c, block))
 	r.awaitProblem(c, "cannot reach the origin o0")

@@ -83,6 +83,7 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 		}
 		if orders.GetReset_() || orders.GetGeneration() != req.GetGeneration() || orders.GetSeq() != req.GetSeq() {
 			c.Blocks.Rank(orders.GetRanks(), orders.GetReset_()) // first, so that staging evicts by the new ranks
+			c.ranked.Store(true)
 			c.stager.obey(orders)
 		}
 		req.Generation, req.Seq = orders.GetGeneration(), orders.GetSeq()
