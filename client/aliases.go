@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 
 	"connectrpc.com/connect"
@@ -32,35 +32,44 @@ func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.
 	return slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] }), nil
 }
 
-// distinctFiles returns one entry for each local file. Of its names, that is one which passes no symlink, if there is any.
-func distinctFiles(entries []entry) ([]entry, error) {
-	var direct, linked, kept []entry
-	for _, e := range entries {
-		if !e.IsFile() {
-			continue
-		}
-		if resolved, _ := filepath.EvalSymlinks(e.Local); strings.HasSuffix("/"+resolved, "/"+e.Path()) {
-			direct = append(direct, e)
-		} else {
-			linked = append(linked, e)
-		}
-	}
-	seen := map[[2]any]bool{} // by device and inode
-	for _, e := range append(direct, linked...) {
+// distinctFiles returns one entry for each local file: of its names, the first that passes the fewest symlinks.
+// It has a sentence for each name that it leaves out.
+func distinctFiles(entries []entry) (kept []entry, notes []string, _ error) {
+	files := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return !e.IsFile() })
+	passed := map[string]int{}
+	slices.SortStableFunc(files, func(a, b entry) int {
+		return cmp.Compare(symlinksIn(a.Local, passed), symlinksIn(b.Local, passed))
+	})
+	names := map[[2]any]string{} // by device and inode
+	for _, e := range files {
 		if e.Local != "" {
 			var stat syscall.Stat_t
 			if err := syscall.Stat(e.Local, &stat); err != nil {
-				return nil, fmt.Errorf("cannot send %s: %w", e.Local, err)
+				return nil, nil, fmt.Errorf("cannot send %s: %w", e.Local, err)
 			}
 			id := [2]any{stat.Dev, stat.Ino}
-			if seen[id] {
+			if name, seen := names[id]; seen {
+				notes = append(notes, fmt.Sprintf("Left out %s, which is the same file as %s.", e.Path(), name))
 				continue
 			}
-			seen[id] = true
+			names[id] = e.Path()
 		}
 		kept = append(kept, e)
 	}
-	return kept, nil
+	return kept, notes, nil
+}
+
+// symlinksIn counts the parts of a path that are symlinks. known has the counts so far.
+func symlinksIn(local string, known map[string]int) int {
+	count, ok := known[local]
+	if parent := filepath.Dir(local); !ok && parent != local {
+		count = symlinksIn(parent, known)
+		if _, err := os.Readlink(local); err == nil {
+			count++
+		}
+		known[local] = count
+	}
+	return count
 }
 
 // suspects returns the paths of the files that share their size with another, in parts that keep each size together.

@@ -31,7 +31,7 @@ func TestAnUploadTakesAFileOnceHoweverManyLinksLeadToIt(t *testing.T) {
 	if err := errors.Join(err, found.addAll([]File{{Path: "mc"}, {Path: "mc/v2/a"}, {Name: "data", Data: []byte("1")}})); err != nil {
 		t.Fatal(err)
 	}
-	entries, err := distinctFiles(found.sorted())
+	entries, _, err := distinctFiles(found.sorted())
 	var names []string
 	for _, e := range entries {
 		names = append(names, e.Path())
@@ -39,5 +39,22 @@ func TestAnUploadTakesAFileOnceHoweverManyLinksLeadToIt(t *testing.T) {
 	slices.Sort(names)
 	if want := []string{"a", "data", "mc/only", "mc/v2/copy"}; err != nil || !slices.Equal(names, want) {
 		t.Errorf("got %q and %v, want %q", names, err, want)
+	}
+}
+
+func TestAnUploadThroughALinkKeepsTheRealNameAndTellsOfTheOthers(t *testing.T) {
+	t.Chdir(t.TempDir())
+	err := errors.Join(os.MkdirAll("real/v2", 0o755), os.WriteFile("real/v2/a", nil, 0o644), os.Link("real/v2/a", "real/v2/hard"),
+		os.Symlink("v2", "real/latest"), os.Symlink("real", "mc"))
+	found := &tree{limits: filetree.Limits{Bytes: 100, Files: 100}}
+	if err := errors.Join(err, found.addAll([]File{{Path: "mc"}})); err != nil {
+		t.Fatal(err)
+	}
+	entries, notes, err := distinctFiles(found.sorted())
+	if err != nil || len(entries) != 1 || entries[0].Path() != "mc/v2/a" {
+		t.Errorf("got %v and %v, want only mc/v2/a", entries, err)
+	}
+	if len(notes) != 3 || notes[0] != "Left out mc/v2/hard, which is the same file as mc/v2/a." {
+		t.Errorf("got the notes %q, want one for each other name", notes)
 	}
 }

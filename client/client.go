@@ -98,7 +98,8 @@ func (c *Client) As(token string) *Client { return c.client(token, c.patience) }
 // With 0 it tries once.
 func (c *Client) WithPatience(d time.Duration) *Client { return c.client(c.token, d) }
 
-// WithNotes returns a client that shares c's connections, and tells fn what each file of a retry or a merge has replaced.
+// WithNotes returns a client that shares c's connections, and tells fn what each file of a retry or a merge has replaced,
+// and which names an upload leaves out.
 func (c *Client) WithNotes(fn func(sentence string)) *Client {
 	noting := *c
 	noting.notes = fn

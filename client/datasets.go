@@ -70,13 +70,13 @@ func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob 
 }
 
 // UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
-// A file that several links lead to is taken once.
+// A file that several links lead to is taken once, and [Client.WithNotes] tells of its other names.
 func (c *Client) UploadDataset(ctx context.Context, name string, files []File, private bool) (*api.Dataset, error) {
 	t := &tree{limits: filetree.Limits{Bytes: MaxUploadBytes, Files: parcel.MaxFiles}, links: keepNoLinks}
 	if err := t.addAll(files); err != nil {
 		return nil, err
 	}
-	entries, err := distinctFiles(t.sorted())
+	entries, leftOut, err := distinctFiles(t.sorted())
 	if err != nil {
 		return nil, err
 	}
@@ -87,6 +87,7 @@ func (c *Client) UploadDataset(ctx context.Context, name string, files []File, p
 	if len(sources) == 0 {
 		return nil, errors.New("there are no files to upload, and a dataset cannot be empty")
 	}
+	c.note(leftOut...)
 	upload, err := c.upload(ctx, sources, nil)
 	if err != nil {
 		return nil, fmt.Errorf("upload %s: %w", name, err)

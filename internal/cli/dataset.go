@@ -110,7 +110,7 @@ One upload holds at most %s in 100000 files, and counts against your quota.`, un
 	asJSON := jsonFlag(cmd)
 	private := cmd.Flags().Bool("private", false, "hide it from your groups")
 	return onGrid(cmd, func(c *client.Client, args []string) error {
-		dataset, err := c.UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
+		dataset, err := withNotes(cmd, c).UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
 		return announceDataset(cmd, dataset, err, *asJSON)
 	})
 }
