@@ -135,6 +135,49 @@ HERE = os.path.dirname(__file__)
 TABLE, BY_NAME = pathlib.Path(__file__).parent / "gain.txt", {"pattern": HERE + "/{}.txt"}
 def fn(): return TABLE.exists(), open(HERE + "/gain.txt").read(), open(BY_NAME["pattern"].format("gain")).read()
 """,
+    "kept.py": """\
+class Year:
+    made = {}
+    def __new__(cls, year=2018): return cls.made.setdefault(year, super().__new__(cls))
+    def __init__(self, year=2018): self.year = year
+class Config(dict):
+    def __new__(cls, name): return ONLY.setdefault(name, super().__new__(cls))
+    def __init__(self, name): self.update(base=10, veto=50)
+    def __getnewargs__(self): return ('cuts',)
+class Twice(int):
+    def __new__(cls, n): return super().__new__(cls, 2 * n)
+ONLY = {}
+OLD, NEW, CUTS, FOUR = Year(2016), Year(2017), Config("cuts"), Twice(2)
+""",
+    "bases.py": "class A: pt = 10\nclass B(A): pass\nclass C: pt = 50\nclass D(B, C): pt = 50\n",
+    "binned.py": "import enum, numpy as np\nclass Var(enum.Enum):\n    PT = 'pt', np.arange(3)\n"
+    "    ETA = 'eta', np.arange(4)\n",
+    "pointers.py": """\
+import ctypes as c, numpy as np
+LIB = c.CDLL("libm.so.6")
+LIB.frexp.argtypes, LIB.modf.argtypes = [c.c_double, c.POINTER(c.c_int)], [c.c_double, np.ctypeslib.ndpointer(float)]
+Pair = c.c_int * 2
+def fn():
+    LIB.frexp(8, exponent := Pair()), LIB.modf(2.5, whole := np.zeros(1))
+    return exponent[0], whole[0]
+""",
+    "settings.py": "PT = ETA = 10\nclass Cuts:\n    PT = 10\nDeclare = len\ndef declare(): Declare(f'{ETA}')\n",
+    "declares.py": "import settings as s\ns.Declare(f'{s.PT} {s.Cuts.PT}')\ns.declare()\ndef fn(): return 1\n",
+    "built.py": """\
+import os
+PT, Declare = 50 if os.path.exists("gain.txt") else 10, len
+class Base:
+    def __init__(self):
+        self.pt = PT
+        Declare(f"{self.pt}")
+class Selector(Base): pass
+Selector()
+def fn(): return 1
+""",
+    "lazy.py": "import io, json\nCFG, Declare = json.load(io.StringIO('[1]')), len\n"
+    "def load(): return Declare(CFG), CFG\n",
+    "keyed.py": "import os\nKEY, MORE = 'YEAR', {'ERA': 'A'}\nos.environ.setdefault(KEY, '2016')\n"
+    "for k, v in MORE.items(): os.environ.setdefault(k, v)\ndef fn(): return os.environ[KEY], os.environ['ERA']\n",
     "target/theirs.py": "",
     "target/theirs-1.dist-info/RECORD": "theirs.py,,\n",
     "target/mine.py": "",
@@ -188,6 +231,17 @@ CASES = {
     "a variable with a default": "import os\nos.environ['YEAR'] = '2018'\nfrom year import year as fn",
     "a C library": "import native\nfn = lambda: (native.root(4), native.LIB.sqrt(9))",
     "C++ that is declared alike": "import os\nos.environ['ERA'] = 'B'\nimport cpp\ncpp.PHI = 4\nfn = cpp.fn",
+    "objects that their class keeps": "import kept as k\ndel k.CUTS['veto']\n"
+    "fn = lambda: (k.OLD.year, k.NEW.year, k.Year(2016) is k.OLD, k.CUTS, k.ONLY['cuts'] is k.CUTS, k.FOUR)",
+    "an attribute that a base has too": "from bases import B, C, D\nclass E(B, C): pt = 50\nfn = lambda: (D.pt, E.pt)",
+    "an Enum of arrays": "from binned import Var\nV = Var.ETA\nfn = lambda: (Var.PT.value, V is Var.ETA)",
+    "C functions that take pointers": "from pointers import fn",
+    "a namesake of a function that declares": "import lazy\nlazy.CFG[0] = 2\nfn = lazy.load",
+    "C++ from unchanged settings": "from declares import fn",
+    "variables whose names are values": "import os\nos.environ.update(YEAR='2018', ERA='B')\nfrom keyed import fn",
+    "the script's own setting": "import sys\nPT, _ETA = 50, 2\n"
+    "fn = lambda: (getattr(sys.modules[__name__], 'PT', 10), getattr(sys.modules[__name__], '_ETA', 1))",
+    "a generator with a seed": "import numpy as np\nRNG = np.random.default_rng(1)\nfn = lambda: RNG.random()",
     "classes and sets": "import enum\nclass A: pass\nclass E(enum.Enum):\n    X = 1\nNAMES = SAME = set('abcdefgh')\n"
     "fn = lambda: (A.__name__, E.X, sorted(NAMES), NAMES is SAME)",
 }
@@ -238,6 +292,14 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
         ),
         ("open('cpp.ini', 'w').write('[cuts]\\npt=50')\nfrom cpp import fn", "cpp.PT goes into C++"),
         ("import reader\nETA = 2\nfn = lambda: reader.pt('eta'.upper()) + 1", "__main__.ETA was not sent"),
+        ("import settings\nsettings.PT = 50\nfrom declares import fn", "settings.PT goes into C++"),
+        ("import settings\nsettings.ETA = 50\nfrom declares import fn", "settings.ETA goes into C++"),
+        ("import settings\nsettings.Cuts.PT = 50\nfrom declares import fn", "settings.Cuts.PT goes into C++"),
+        ("from built import fn", "built.PT goes into C++"),
+        (
+            "import inspect, sys\nfn = lambda: inspect.getmembers(sys.modules[__name__], inspect.isfunction)",
+            "was not sent",
+        ),
         ("import plots\nfn = lambda: plots.draw()", "the job cannot import only_at_home"),
     ],
 )
@@ -259,7 +321,16 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
 
 @pytest.mark.parametrize(
     "script",
-    ["from random import random as fn", "from numpy.random import normal as fn"],
+    [
+        "from random import random as fn",
+        "from numpy.random import normal as fn",
+        "import numpy as np\nRNG = np.random.default_rng()\nfn = lambda: RNG.normal()",
+        "import numpy as np\nfn = np.random.RandomState().normal",
+        pytest.param(
+            "import random\nfn = random.Random().random",
+            marks=pytest.mark.xfail(reason="a random.Random does not record whether it was given a seed"),
+        ),
+    ],
 )
 def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
     at_home(tmp_path, script + SEND)
@@ -271,22 +342,80 @@ def test_an_import_leaves_the_job_in_its_folder(tmp_path):
     assert python(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
 
 
+def with_files(folder, script, files, sent, shared=False):
+    """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`."""
+    for place, names in (("home", files), ("job", sent)):
+        for name in names:
+            (folder / place / name).parent.mkdir(parents=True, exist_ok=True)
+            (folder / place / name).write_text(files[name])
+    expected = python(folder / "home", script + SEND.replace("../sent", f"{folder}/job/sent") + "print(fn())")
+    assert "Error" not in expected
+    if not shared:
+        shutil.rmtree(folder / "home")
+    return expected, python(folder / "job", "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN)
+
+
+LATE = "import {0}\ndef fn():\n    import {0}\n    return {0}.fn()"
+TABLES = {name: FILES[name] for name in ("tables.py", "gain.txt")}
+BY_FOLDER = {
+    "mine.py": "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = [f'#include <{TABLE}>']\nDeclare = len\n"
+    "Declare(CODE)\ndef fn(): return open(TABLE).read()\n",
+    "gain.txt": "7",
+}
+
+
 def test_paths_follow_a_module_that_was_sent(tmp_path):
-    expected = at_home(tmp_path, "from tables import fn" + SEND + "print(fn())")
-    for name in ("tables.py", "gain.txt"):
-        (tmp_path / name).write_text(FILES[name])
-    assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
+    assert with_files(tmp_path, LATE.format("tables"), TABLES, TABLES) == ("(True, '7', '7')\n",) * 2
 
 
-def test_paths_follow_a_file_that_was_sent(tmp_path):
-    module = (
-        "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = f'#include <{TABLE}>'\nDeclare = len\nDeclare(CODE)\n"
-    )
-    at_home(
-        tmp_path, f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()" + SEND
-    )
+@pytest.mark.parametrize("sent", [["gain.txt"], ["gain.txt", "mine.py"]])
+def test_paths_follow_a_file_that_was_sent(tmp_path, sent):
+    assert with_files(tmp_path, LATE.format("mine"), BY_FOLDER, sent) == ("7\n", "7\n")
+
+
+@pytest.mark.parametrize(
+    ("script", "sent"),
+    [
+        ("from tables import fn", TABLES),
+        ("import tables\nfn = lambda: {tables.HERE: 1}", TABLES),
+        ("from mine import fn", ["gain.txt"]),
+    ],
+)
+def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, script, sent):
+    assert "either may be meant" in with_files(tmp_path, script, TABLES | BY_FOLDER, sent)[1]
+
+
+@pytest.mark.parametrize("script", ["from tables import fn", LATE.format("tables")])
+def test_paths_that_the_job_sees_stay(tmp_path, script):
+    assert with_files(tmp_path, script, TABLES, ["tables.py"], shared=True) == ("(True, '7', '7')\n",) * 2
+
+
+def test_a_label_stays_though_it_is_the_path_of_a_sent_file(tmp_path):
+    files = {"mine.py": "ME = __file__\ndef one(): return 1\n", "gain.txt": "7"}
+    script = "import mine, os\nSAMPLE = os.path.abspath('gain.txt')\nfn = lambda: {SAMPLE: mine.one()}"
+    expected, got = with_files(tmp_path, script, files, files)
+    assert got == expected
+
+
+def test_a_job_stays_where_an_import_took_the_caller(tmp_path):
+    module = "import os\nos.chdir(os.path.dirname(__file__))\ndef fn(): return os.path.exists('sf.txt')\n"
+    files = {"pkg/sf.py": module, "pkg/sf.txt": ""}
+    assert with_files(tmp_path, "from pkg.sf import fn", files, files) == ("True\n", "True\n")
+
+
+def test_a_job_does_not_stay_in_an_empty_namesake_of_the_callers_folder(tmp_path):
+    module = "import os\nos.chdir(os.path.dirname(__file__))\ndef fn(): return os.path.exists('gain.txt')\n"
+    at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND)
+    (tmp_path / "home").mkdir()
     (tmp_path / "gain.txt").write_text("7")
-    assert python(tmp_path, RUN) == "7\n"
+    assert python(tmp_path, RUN) == "True\n"
+
+
+@pytest.mark.xfail(reason="nothing tells C++ in another order from other C++")
+def test_cpp_that_is_joined_from_a_set_is_accepted(tmp_path):
+    module = "CODE, Declare = ';'.join(set('abcdefgh')), len\nDeclare(CODE)\ndef fn(): return 1\n"
+    at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND, PYTHONHASHSEED="1")
+    assert python(tmp_path, RUN, PYTHONHASHSEED="0") == "1\n"
 
 
 def test_what_is_installed_on_the_path_is_not_own(tmp_path):

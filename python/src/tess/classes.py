@@ -5,7 +5,7 @@ So its subclasses, and whatever it was registered with, belong to the class that
 
 import gc
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from enum import EnumType
 from types import FunctionType, MemberDescriptorType
 from typing import Any
@@ -34,6 +34,22 @@ def _shape(value: type) -> object:
     if isinstance(value, EnumType):
         return [(name, member.value) for name, member in vars(value)["_member_map_"].items()]
     return sorted(name for name, item in vars(value).items() if type(item) is MemberDescriptorType)
+
+
+def _fits(value: type, *wanted: object) -> bool:
+    with suppress(Exception):  # from the __eq__ of an Enum's values, as an array's
+        return (type(value), value.__bases__, _shape(value)) == wanted
+    return False
+
+
+def repeated(value: type) -> dict[str, object]:
+    """Return the attributes that a class sets to what a base has. cloudpickle takes them for inherited."""
+    return {
+        name: item
+        for name, item in sorted(vars(value).items())
+        if any(name in vars(base) and vars(base)[name] is item for base in value.__bases__)
+        and not (isinstance(value, EnumType) and name.endswith("_"))
+    }
 
 
 def members(value: type) -> dict[str, dict[str, object]]:
@@ -74,7 +90,7 @@ class Adopter:
         module, name, age, kind, bases, shape = where
         imported = [c for c in _namesakes(bases[0], module, name) if c not in self._made]
         found = imported[age] if module in self.modules and age < len(imported) else None
-        if found is not None and (type(found), found.__bases__, _shape(found)) == (kind, bases, shape):
+        if found is not None and _fits(found, kind, bases, shape):
             _lookup_class_or_track(arguments[-2], found)
         else:
             with self._without_hooks(kind, bases):

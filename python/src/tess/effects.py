@@ -1,11 +1,14 @@
 """Finds what an own module's import leaves outside its globals, where the caller's values cannot replace it."""
 
 import ast
+import functools
 from collections.abc import Iterable, Iterator
 
 _COMPILERS = {"Declare", "ProcessLine", "ProcessLineSync", "ProcessLineFast", "LoadText", "cppdef", "cppexec"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
+_Function = ast.FunctionDef | ast.AsyncFunctionDef
+_CONSTRUCTORS = {"__new__", "__init__", "__post_init__"}
 
 
 def _words(node: ast.AST) -> set[str]:
@@ -17,7 +20,8 @@ def _texts(node: ast.AST) -> set[str]:
 
 
 def _stored(node: ast.AST) -> list[str]:
-    return [n.id for n in ast.walk(node) if isinstance(n, ast.Name) and isinstance(n.ctx, ast.Store)]
+    targets = (n for n in ast.walk(node) if isinstance(n, ast.Name | ast.Attribute) and isinstance(n.ctx, ast.Store))
+    return [n.id if isinstance(n, ast.Name) else n.attr for n in targets]
 
 
 def _parts(nodes: Iterable[ast.AST], words: set[str]) -> Iterator[ast.AST]:
@@ -33,31 +37,76 @@ def _is_main_guard(node: ast.stmt) -> bool:
     return isinstance(node, ast.If) and ast.unparse(node.test) == "__name__ == '__main__'" and not node.orelse
 
 
+def _imported(tree: ast.Module) -> dict[str, str]:
+    """Return the modules that a source's import statements bind, by their names there."""
+    aliases = (alias for node in ast.walk(tree) if isinstance(node, ast.Import) for alias in node.names)
+    return {alias.asname or alias.name.partition(".")[0]: alias.name for alias in aliases}
+
+
+def _functions(tree: ast.Module) -> Iterator[tuple[str, _Function]]:
+    """Yield each function with the word that calls it, which for a constructor is its class's name too."""
+    for node in ast.walk(tree):
+        if isinstance(node, _FUNCTIONS):
+            yield node.name, node
+        elif isinstance(node, ast.ClassDef):
+            yield from ((node.name, n) for n in node.body if isinstance(n, _FUNCTIONS) and n.name in _CONSTRUCTORS)
+
+
 class Effects:
     """What the sources of the modules that a job imports hand to ROOT's interpreter, and put in the environment."""
 
     def __init__(self, texts: dict[str, str]) -> None:
         self._trees = {name: ast.parse(text) for name, text in texts.items()}
-        functions = [(node.name, _words(node)) for node in self._nodes() if isinstance(node, _FUNCTIONS)]
+        self._functions = [(module, *named) for module, tree in self._trees.items() for named in _functions(tree)]
+        self._forget_installed_functions()
         self._compilers = set(_COMPILERS)
-        while more := {name for name, words in functions if words & self._compilers} - self._compilers:
+        calls = [(name, _words(node)) for _, name, node in self._functions]
+        calls += [(n.name, _words(base)) for n in self._classes for base in n.bases]
+        while more := {name for name, words in calls if words & self._compilers} - self._compilers:
             self._compilers |= more
+        self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
 
     def _nodes(self) -> Iterator[ast.AST]:
         return (node for tree in self._trees.values() for node in ast.walk(tree))
 
-    def _compiling(self, module: str) -> list[ast.AST]:
-        """Return the parts of a source that decide what C++ its import compiles."""
+    def _forget_installed_functions(self) -> None:
+        """json.load is not a call of an own function that is named load."""
+        names = {name for _, name, _ in self._functions} - _COMPILERS - {"environ", "getenv"}
+        for tree in self._trees.values():
+            installed = {word for word, module in _imported(tree).items() if module not in self._trees}
+            for node in ast.walk(tree):
+                if (
+                    isinstance(node, ast.Attribute)
+                    and node.attr in names
+                    and getattr(node.value, "id", "") in installed
+                ):
+                    node.attr = ""
+
+    def _compiling(self, module: str) -> list[tuple[str, ast.AST]]:
+        """Return the parts of the sources, each with its module, that decide what C++ a module's import compiles."""
         body = [node for node in self._trees[module].body if not _is_main_guard(node)]
-        functions = {node.name: node for node in body if isinstance(node, _FUNCTIONS)}
-        found = list(_parts([n for n in body if not isinstance(n, (*_FUNCTIONS, ast.ClassDef))], self._compilers))
-        for node in found:  # it grows
-            for name in sorted(_words(node) & functions.keys()):
-                function = functions.pop(name)
-                found += self._compiling_in(function) if name in self._compilers else [function]
+        found = [
+            (module, part)
+            for part in _parts((_as_run(n) for n in body if not isinstance(n, _FUNCTIONS)), self._compilers)
+        ]
+        waiting = [
+            (home, name, node)
+            for home, name, node in self._functions
+            if name in self._compilers or node in self._trees[home].body
+        ]
+        for _, part in found:  # it grows
+            words = _words(part)
+            words |= {w for n in self._classes if n.name in words for base in n.bases for w in _words(base)}
+            for home, name, node in [function for function in waiting if function[1] in words]:
+                waiting.remove((home, name, node))
+                found += [(home, n) for n in (self._compiling_in(node) if name in self._compilers else [node])]
         return found
 
-    def _compiling_in(self, function: ast.FunctionDef | ast.AsyncFunctionDef) -> list[ast.AST]:
+    @functools.cached_property
+    def _classes(self) -> list[ast.ClassDef]:
+        return [node for node in self._nodes() if isinstance(node, ast.ClassDef)]
+
+    def _compiling_in(self, function: _Function) -> list[ast.AST]:
         words = set(self._compilers)
         while True:
             found = [function.args, *_parts(function.body, words)]
@@ -66,7 +115,7 @@ class Effects:
             words |= more
 
     def _fixed(self, module: str) -> set[str]:
-        """Return the globals that every import of a module gives the same constant."""
+        """Return the globals that are the same constant throughout every import of a module."""
         tree = self._trees[module]
         stored = _stored(tree)
         constants = [n for n in tree.body if isinstance(n, ast.Assign | ast.AnnAssign) and _is_constant(n.value)]
@@ -74,23 +123,52 @@ class Effects:
 
     def compiled_globals(self) -> list[tuple[str, str]]:
         """Return the names that may go into C++ at import, and that another import may give other values."""
-        found: set[tuple[str, str]] = set()
-        for module in self._trees:
-            for node in (n for statement in self._compiling(module) for n in ast.walk(statement)):
+        found: set[tuple[str, str, str]] = set()
+        renamed = [n for n in self._nodes() if isinstance(n, ast.alias) and n.asname]
+        for importer, module, part in self._compiled:
+            for node in ast.walk(part):
                 if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load):
-                    found.add((module, node.id))
+                    found.add((importer, module, node.id))
                 elif isinstance(node, ast.Attribute):  # as in settings.PT
                     homes = _words(node.value)
-                    found |= {(name, node.attr) for name in self._trees if name.rpartition(".")[2] in homes}
-        fixed = {module: self._fixed(module) for module, _ in found}
-        return sorted((module, name) for module, name in found if name not in fixed[module])
+                    homes |= {n.name.rpartition(".")[2] for n in renamed if n.asname in homes}
+                    found |= {(importer, name, node.attr) for name in self._trees if name.rpartition(".")[2] in homes}
+        # Another module's constant may have been changed before the import that reads it.
+        fixed = {importer: self._fixed(importer) for importer in {importer for importer, _, _ in found}}
+        return sorted(
+            {(module, name) for importer, module, name in found if importer != module or name not in fixed[module]}
+        )
+
+    def compiled_attributes(self) -> set[str]:
+        return {n.attr for _, _, part in self._compiled for n in ast.walk(part) if isinstance(n, ast.Attribute)}
 
     def variables(self, named: Iterable[str]) -> set[str]:
         """Return the environment's variables that go into C++ at import, and those of `named` that a source sets."""
-        compiling = (n for module in self._trees for statement in self._compiling(module) for n in ast.walk(statement))
-        read = {name for node in compiling if _uses_environment(node) for name in _texts(node)}
-        written = (node for node in self._nodes() if _uses_environment(node) and _is_writing(node))
-        return read | {name for node in written for name in _texts(node)}.intersection(named)
+        reading = [n for _, _, part in self._compiled for n in ast.walk(part) if _uses_environment(n)]
+        writing = [node for node in self._nodes() if _uses_environment(node) and _is_writing(node)]
+        return self._spelled(reading) | self._spelled(writing).intersection(named)
+
+    def _spelled(self, nodes: list[ast.AST]) -> set[str]:
+        """Return the texts in nodes, and in what the names in them are assigned or loop over."""
+        bindings = [
+            (set(_stored(n.target)), n.iter) for n in self._nodes() if isinstance(n, ast.For | ast.comprehension)
+        ]
+        bindings += [
+            (set(_stored(n)), n.value) for n in self._nodes() if isinstance(n, ast.Assign | ast.AnnAssign) and n.value
+        ]
+        found = list(nodes)
+        for node in found:  # it grows
+            words = _words(node)
+            found += [value for names, value in bindings if names & words]
+            bindings = [(names, value) for names, value in bindings if not names & words]
+        return {text for node in found for text in _texts(node)}
+
+
+def _as_run(node: ast.stmt) -> ast.stmt:
+    """Return a statement without the methods that it only defines."""
+    if not isinstance(node, ast.ClassDef):
+        return node
+    return ast.If(ast.Constant(True), [_as_run(n) for n in node.body if not isinstance(n, _FUNCTIONS)], [])
 
 
 def _is_constant(node: ast.expr | None) -> bool:

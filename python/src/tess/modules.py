@@ -2,11 +2,9 @@
 
 import dis
 import functools
-import glob
 import importlib.util
 import linecache
 import os
-import re
 import site
 import sys
 import sysconfig
@@ -125,18 +123,9 @@ def mentions(code: CodeType) -> Iterator[tuple[str, bool]]:
 class Importer(MetaPathFinder, Loader):
     """Imports the own modules in a job, before any installed one of the same name."""
 
-    def __init__(self, sources: dict[str, Source], folder: str | None = None) -> None:
-        """`folder` is the caller's working one."""
+    def __init__(self, sources: dict[str, Source]) -> None:
         self._sources = sources
-        self._folders = {folder: os.getcwd()} if folder else {}
-        self._copies = {name: copy for name in sources if (copy := self._copy(name))}
-        self._roots: dict[str, str] = {}
-        for name, copy in self._copies.items():
-            depth = name.count(".") + sources[name].is_package
-            here = str(Path(copy).absolute().parents[depth])
-            for file in map(Path, (sources[name].file or "", sources[name].real_file)):
-                if depth + 1 < len(file.parents) and str(file.parents[depth]) != here:
-                    self._roots[str(file.parents[depth])] = here
+        self.copies = {name: copy for name in sources if (copy := self._copy(name))}
 
     def _places(self, name: str) -> list[str]:
         return [os.path.join(entry, *name.split(".")) for entry in sys.path]
@@ -149,29 +138,11 @@ class Importer(MetaPathFinder, Loader):
         )
         return next((str(file) for file in files if file.is_file() and _text(file) == source.text), None)
 
-    def moved(self, text: str) -> str:
-        """Return a text as it is, unless it is the path at home of files that have been sent."""
-        for home, here in self._roots.items():
-            if text == home or (text.startswith(home + "/") and "\0" not in text):
-                rest = text.removeprefix(home)
-                start = re.split(r"[{*?%[]", rest)[0]  # of a pattern
-                if glob.glob(glob.escape(here + start) + "*"):
-                    return here + rest
-        for home, here in self._folders.items():
-            rest = text.removeprefix(home)
-            if text.startswith(home + "/") and os.path.exists(here + rest) and not os.path.exists(text):
-                return here + rest
-        return text
-
-    def as_at_home(self, text: str) -> set[str]:
-        """Return what a text with the job's paths in it may have been at home."""
-        return {text, *(text.replace(here, home) for home, here in (*self._roots.items(), *self._folders.items()))}
-
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
         if name not in self._sources:
             return None
         source, places = self._sources[name], self._places(name)
-        spec = ModuleSpec(name, self, origin=self._copies.get(name, source.file), is_package=source.is_package)
+        spec = ModuleSpec(name, self, origin=self.copies.get(name, source.file), is_package=source.is_package)
         spec.has_location = source.file is not None
         if source.is_package:  # its compiled parts may be in the software, or have been sent
             spec.submodule_search_locations = [place for place in places if os.path.isdir(place)]

@@ -5,9 +5,9 @@ Only those that some code names, or that its source spells out, travel. The rest
 value that the caller did not have.
 """
 
-import ctypes
 import functools
 import importlib
+import inspect
 import io
 import os
 import pickle
@@ -18,14 +18,17 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, field
+from enum import Enum
 from pathlib import PosixPath, PurePosixPath
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import IO, Any, NoReturn
 
 import cloudpickle
 
-from tess import classes, modules, written
+from tess import classes, modules, reducers, written
 from tess.effects import Effects
+from tess.paths import Folders
+from tess.reducers import set_attributes
 
 _registering = threading.Lock()  # cloudpickle's list of the modules that go by value is one for all threads
 _kept: list[object] = []  # subclasses, which their base does not keep alive
@@ -82,18 +85,18 @@ def _cached(function: Any, parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
 
 
-def _generator(module: str) -> object:
-    """Return the generator that a module's own functions draw from."""
-    return importlib.import_module(module).shuffle.__self__
+def _path(kind: type, text: object) -> object:
+    return text if issubclass(type(text), Absent) else kind(text)
 
 
-def _c_function(library: ctypes.CDLL, name: str) -> object:
-    return library[name]
+class _Verbatim:
+    """A text that a job must not take for a path of the user's."""
 
+    def __init__(self, text: str) -> None:
+        self.text = text
 
-def _set_attributes(target: object, attributes: dict[str, object]) -> None:
-    for name, value in attributes.items():
-        setattr(target, name, value)
+    def __reduce__(self) -> tuple[Any, ...]:
+        return bytes.decode, (self.text.encode(errors="surrogatepass"), "utf-8", "surrogatepass")
 
 
 class _Cell:
@@ -104,7 +107,7 @@ class _Cell:
 
     def __reduce__(self) -> tuple[Any, ...]:
         try:
-            return _cell, (), {"cell_contents": self.cell.cell_contents}, None, None, _set_attributes
+            return _cell, (), {"cell_contents": self.cell.cell_contents}, None, None, set_attributes
         except ValueError:  # it is empty
             return _cell, ()
 
@@ -115,6 +118,7 @@ class _Reach:
 
     modules: set[str] = field(default_factory=set)
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
+    imports: set[str] = field(default_factory=set)  # those that it imports when it runs
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
     texts: set[str] = field(default_factory=set)  # its literals
@@ -125,6 +129,7 @@ class _Reach:
         for name in modules.imports(code, package):
             while name:
                 self.held.add(name)
+                self.imports.add(name)
                 name = name.rpartition(".")[0]
         mentions = set(modules.mentions(code))
         texts = {text for text in written.literals(code) if type(text) is str}
@@ -184,6 +189,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         super().__init__(file)
         self._homes = {id(vars(module)): module for module in own.values()}
         self._own = own
+        self._own_names = {*own, "__main__"}
         self._cells: dict[int, _Cell] = {}
         self._sets: dict[int, tuple[int, object]] = {}
         self._named: Counter[str] = Counter()
@@ -217,25 +223,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._reach.note_texts((value.__defaults__, value.__kwdefaults__))
             made = (value.__code__, home.__name__ if self._own.get(home.__name__) is home else home, cells)
             state = {name: getattr(value, name) for name in (*_FUNCTION_STATE, "__annotations__")}
-            return _function, made, state, None, None, _set_attributes
-        if kind is _CACHED and value.__module__ in (*self._own, "__main__"):
+            return _function, made, state, None, None, set_attributes
+        if kind is FunctionType and value.__globals__ is vars(sys.modules["__main__"]):
+            self._reach.read(value.__code__, "__main__", "")
+        if kind is _CACHED and value.__module__ in self._own_names:
             return _cached, (value.__wrapped__, value.cache_parameters())
         if kind in (PosixPath, PurePosixPath):  # as one text, which a job can tell for a path
-            return kind, (str(value),)
-        if kind.__name__ in ("Random", "RandomState"):
-            for name in ("random", "numpy.random"):
-                if name in sys.modules and value is _generator(name):
-                    return _generator, (name,)
-        if kind is ctypes.CDLL:
-            functions = {name: item for name, item in vars(value).items() if type(item) is value._FuncPtr}
-            return kind, (value._name,), functions, None, None, _set_attributes
-        if kind.__qualname__ == "CDLL.__init__.<locals>._FuncPtr" and hasattr(value, "__name__"):
-            prototype = {name: getattr(value, name) for name in ("argtypes", "restype", "errcheck")}
-            prototype = {name: item for name, item in prototype.items() if item is not None or name == "restype"}
-            return _c_function, (value._objects["0"], value.__name__), prototype, None, None, _set_attributes
+            return _path, (kind, str(value))
+        if special := reducers.generator(value) or reducers.native(value) or reducers.instance(value, self._own_names):
+            return special
         if kind is CodeType:
             self._reach.read(value, "", "")
             self._code_bytes |= {value.co_code, value.co_linetable, value.co_exceptiontable}
+            make, parts = self.dispatch_table[CodeType](value)
+            return make, tuple(_Verbatim(p) if type(p) is str and p == value.co_filename else p for p in parts)
         reduced = super().reducer_override(value)
         if isinstance(value, type) and isinstance(reduced, tuple) and classes.is_maker(reduced[0].__name__):
             return self._class(value, *reduced)
@@ -247,7 +248,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self._reach.modules.add(module.__name__)
             return _installed_module, (module.__name__,)
         self._homes[id(vars(module))] = module  # it was loaded from a path, and no import finds it
-        return ModuleType, (module.__name__,), dict(_globals(module)), None, None, _set_attributes
+        return ModuleType, (module.__name__,), dict(_globals(module)), None, None, set_attributes
 
     def _class(self, value: type, make: object, arguments: tuple[Any, ...], state: Any, *rest: object) -> Any:
         """Name a class that goes by value, in place of cloudpickle's random id."""
@@ -258,7 +259,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self.classes[name] = value
         self._reach.classes[id(value)] = value
         begun = (classes.place(value), make, (*arguments[:-2], name, arguments[-1]))
-        return _begin_class, begun, (state[0], classes.members(value)), *rest
+        return _begin_class, begun, (state[0] | classes.repeated(value), classes.members(value)), *rest
 
 
 def _begin_class(_place: object, make: Callable[..., type], arguments: tuple[Any, ...]) -> type:
@@ -307,7 +308,8 @@ class _Load:
     sources: dict[str, modules.Source] = field(default_factory=dict)
     values: dict[tuple[str, str], object] = field(default_factory=dict)
     subclasses: list[tuple[type, list[type]]] = field(default_factory=list)
-    compiled: list[tuple[str, str]] = field(default_factory=list)  # those of the values that imports put in C++
+    compiled: list[tuple[str, ...]] = field(default_factory=list)  # the values and attributes that imports put in C++
+    late: list[str] = field(default_factory=list)  # the modules that sent code imports when it runs
     environment: dict[str, str] = field(default_factory=dict)
     script: list[str] = field(default_factory=list)  # its globals, if code has it as the module __main__
 
@@ -329,6 +331,27 @@ def _may_compile(value: object) -> bool:
     return not (is_roots or callable(value) or issubclass(type(value), ModuleType))
 
 
+def _compiled(effects: Effects, own: dict[str, ModuleType]) -> Iterator[tuple[str, ...]]:
+    for name, key in effects.compiled_globals():
+        if name in own and key in vars(own[name]):
+            if _may_compile(value := vars(own[name])[key]):
+                yield name, key
+            elif issubclass(type(value), type) and value.__module__ in own:
+                for attribute in sorted(effects.compiled_attributes()):
+                    item = inspect.getattr_static(value, attribute, len)
+                    if _may_compile(item) and not hasattr(type(item), "__get__") and not isinstance(item, Enum):
+                        yield name, key, attribute
+
+
+def _with_imports(names: set[str], sources: dict[str, modules.Source]) -> list[str]:
+    found = [name for name in sources if name in names]
+    for name in found:  # it grows
+        parent = name.rpartition(".")[0]
+        more = {parent, *modules.imports(sources[name].code(), name if sources[name].is_package else parent)}
+        found += more.intersection(sources).difference(found)
+    return sorted(found)
+
+
 def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
     """Find the own modules that a value reaches, and what it may use of them."""
     reach, seen, load = _Reach(), {""}, _Load()
@@ -342,12 +365,11 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
         _find_sources(reach, load.sources, seen)
         if parsed < len(load.sources):
             effects, parsed = Effects({name: load.sources[name].text for name in load.sources}), len(load.sources)
-            named = [(name, key) for name, key in effects.compiled_globals() if name in own and key in vars(own[name])]
-            load.compiled = [(name, key) for name, key in named if _may_compile(vars(own[name])[key])]
-            reach.globals.update(load.compiled)
+            load.compiled = list(_compiled(effects, own))
+            reach.globals.update((name, key) for name, key, *_ in load.compiled)
         found = [(name, key, item) for name in load.sources if name in own for key, item in _globals(own[name])]
         if "__main__" in reach.held:
-            load.script = [key for key, _ in _globals(sys.modules["__main__"]) if not key.startswith("_")]
+            load.script = [key for key, _ in _globals(sys.modules["__main__"]) if not key.startswith("__")]
             found += [("__main__", key, vars(sys.modules["__main__"])[key]) for key in load.script]
         new = [(name, key, item) for name, key, item in found if (name, key) not in load.values]
         if not (new := [(name, key, item) for name, key, item in new if reach.has(name, key, item)]):
@@ -360,15 +382,18 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
                 load.values[name, key] = _Unsendable(f"{name}.{key} cannot be sent to a job: {error}", _kind(item))
             else:
                 reach.add(trial)
+    reach.note_texts([item for item in load.values.values() if _plain(item)])
     load.environment = {name: os.environ[name] for name in sorted(effects.variables(reach.texts) & os.environ.keys())}
+    load.late = _with_imports(reach.imports, load.sources)
     return load
 
 
-def _folder(values: dict[tuple[str, str], object]) -> str | None:
-    """Return the working folder if a value names a path in it. Otherwise it must not change a task's key."""
+def _folder(load: _Load) -> str | None:
+    """Return the working folder if a job may need to know it. Otherwise it must not change a task's key."""
     folder = os.getcwd()
-    texts = (str(leaf) for leaf in written.leaves([*values.values()], 4) if type(leaf) in (str, PosixPath))
-    return folder if any(folder + "/" in text for text in texts) else None
+    texts = (str(leaf) for leaf in written.leaves([*load.values.values()], 4) if type(leaf) in (str, PosixPath))
+    may_change = any("chdir" in source.text for source in load.sources.values())
+    return folder if may_change or any(folder + "/" in text for text in texts) else None
 
 
 def dumps(value: object) -> tuple[bytes, dict[str, type]]:
@@ -383,16 +408,16 @@ def dumps(value: object) -> tuple[bytes, dict[str, type]]:
             unnamed = [(key, item) for key, item in _globals(own[name]) if (name, key) not in values]
             values |= {(name, key): item for key, item in written.as_written(own[name], sources[name], unnamed, own)}
         pickler = _Pickler(out, own, _Reach())
-        pickler.dump(
-            (dict(sorted(sources.items())), imported, _folder(values), load.environment, load.script, len(values))
-        )
+        pickler.dump((dict(sorted(sources.items())), imported, _folder(load), load.environment))
+        pickler.dump((load.script, load.late, load.compiled, len(values)))
         for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
             for key, _ in _globals(sys.modules[name]):
                 if (name, key) in values:
-                    pickler.dump((name, key, values[name, key]))
+                    pickler.dump((name, key))
+                    pickler.dump(values[name, key])
         order = {id(made): name for name, made in pickler.classes.items()}
         subclasses = sorted(load.subclasses, key=lambda pair: (order.get(id(pair[0]), ""), repr(pair[0])))
-        pickler.dump((last, subclasses, load.compiled))
+        pickler.dump((last, subclasses))
     return out.getvalue(), pickler.classes
 
 
@@ -401,11 +426,26 @@ class _Unpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(data))
         self._sets: dict[int, object] = {}
         self.adopter = classes.Adopter()
-        self.importer = modules.Importer({})
+        self.moved: dict[str, str] = {}
+        """The job's paths, by the caller's."""
+        self.follows = False
+        """Whether what is being loaded gets the job's."""
+        self.withheld: dict[int, tuple[str, object]] = {}
+        """The caller's paths, by the ids of what stands for them."""
+
+    def _moved(self, text: str) -> object:
+        if self.follows:
+            return self.moved[text]
+        absent = _absent(
+            f"an import made the path {text} where tess.map was called, and makes {self.moved[text]} in the job, "
+            "and either may be meant: build it inside the function, or import its module there"
+        )
+        self.withheld[id(absent)] = text, absent
+        return absent
 
     def persistent_load(self, written: Any) -> object:
         if type(written) is not list:
-            return self.importer.moved(written) if type(written) is str else written
+            return self._moved(written) if type(written) is str and written in self.moved else written
         serial, *made = written
         if made:
             self._sets[serial] = made[0](made[1])
@@ -420,16 +460,21 @@ class _Unpickler(pickle.Unpickler):
         return self.adopter.begin if found is _begin_class else found
 
 
-def _import(names: list[str], environment: dict[str, str]) -> dict[tuple[str, str], object]:
+def _import(names: list[str], environment: dict[str, str], folders: Folders) -> dict[tuple[str, str], object]:
     """Import own modules, and return the globals that this made."""
     arguments, folder = sys.argv[:], os.getcwd()
     environment = {name: text for name, text in environment.items() if name not in os.environ}
+    paths = {name: environment.pop(name) for name, text in environment.copy().items() if folders.is_hidden(text)}
     os.environ.update(environment)
     for name in names:
         importlib.import_module(name)
     sys.argv[:] = arguments
-    os.chdir(folder)
+    if not folders.is_working(os.getcwd()):  # the caller did not stay where an import went
+        os.chdir(folder)
     os.environ.update(environment)
+    for name, text in paths.items():
+        if text not in folders.at_home(os.environ.get(name, "")):
+            raise RuntimeError(f"the variable {name} has the path {text}, which the job cannot see: give it in env=")
     random.seed()  # or a seed at a module's top would give every job the same numbers
     if "numpy.random" in sys.modules:
         sys.modules["numpy.random"].seed()
@@ -449,12 +494,18 @@ def _supersede(module: str, made: Any, sent: object) -> None:
                 with suppress(AttributeError, TypeError):  # as an Enum's members are fixed
                     setattr(made, key, sent if issubclass(type(sent), Absent) else getattr(sent, key))
     elif type(made) is type(sent) is FunctionType and made.__module__ == module:
-        _set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
+        set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
 
 
-def _same(made: object, sent: object, importer: modules.Importer) -> bool:
+def _same(made: Any, sent: Any, folders: Folders, withheld: dict[int, tuple[str, object]]) -> bool:
+    if id(sent) in withheld:
+        return withheld[id(sent)][0] in folders.at_home(str(made))
     if type(made) is type(sent) and type(made) in (str, PosixPath):
-        return not importer.as_at_home(str(made)).isdisjoint(importer.as_at_home(str(sent)))
+        return not folders.at_home(str(made)).isdisjoint(folders.at_home(str(sent)))
+    if type(made) is type(sent) and type(made) in (list, tuple) and len(made) == len(sent):
+        return all(_same(*pair, folders, withheld) for pair in zip(made, sent, strict=True))
+    if type(made) is type(sent) is dict and made.keys() == sent.keys():
+        return all(_same(made[key], sent[key], folders, withheld) for key in made)
     with suppress(Exception):  # from any class's __eq__, as an array's
         if type(made) is type(sent) and made == sent:
             return True
@@ -466,23 +517,33 @@ def _same(made: object, sent: object, importer: modules.Importer) -> bool:
     return False
 
 
+def _look_up(values: dict[tuple[str, str], Any], name: str, key: str, *attribute: str) -> object:
+    value = values.get((name, key))
+    return getattr(value, attribute[0], None) if attribute else value
+
+
 def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     """Set up the own modules in this process, and return the value and the classes that came with it."""
     unpickler = _Unpickler(data)
-    sources, imported, folder, environment, script, count = unpickler.load()
-    unpickler.importer, unpickler.adopter.modules = modules.Importer(sources, folder), imported
-    sys.meta_path.insert(0, unpickler.importer)
-    made = _import(imported, {name: unpickler.importer.moved(text) for name, text in environment.items()})
+    sources, imported, working, environment = unpickler.load()
+    script, late, compiled, count = unpickler.load()
+    sys.meta_path.insert(0, importer := modules.Importer(sources))
+    folders = Folders(sources, importer.copies, working)
+    made = _import(imported, environment, folders)
+    declared = {names: _look_up(made, *names) for names in compiled if names[:2] in made}
+    unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
     sent: dict[tuple[str, str], Any] = {}
     contents: list[tuple[Any, Any]] = []
     for _ in range(count):
-        name, key, item = unpickler.load()
-        if type(item) is _Unsendable:
+        name, key = unpickler.load()
+        unpickler.follows = name in late
+        if type(item := unpickler.load()) is _Unsendable:
             item = item.absent(made.get((name, key)))
         vars(sys.modules[name])[key] = sent[name, key] = item
         if type(item) in (list, dict, set):
             contents.append((item, item.copy()))
-    (value, behaviors), subclasses, compiled = unpickler.load()
+    unpickler.follows = False
+    (value, behaviors), subclasses = unpickler.load()
     for item, content in contents:  # an object may have registered itself again as it was made
         if len(item) != len(content):
             item.clear()
@@ -492,12 +553,13 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
             sent[name, key] = _absent(f"{name}.{key} was not sent to the job, since no code that was sent names it")
     for (name, key), item in sent.items():
         vars(sys.modules[name])[key] = item
-    for name, key in compiled:
-        is_known = (name, key) in made and not issubclass(type(sent[name, key]), Absent)
-        if is_known and not _same(made[name, key], sent[name, key], unpickler.importer):
+    for names, item in declared.items():
+        is_known = id(theirs := sent[names[:2]]) in unpickler.withheld or not issubclass(type(theirs), Absent)
+        if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld):
             raise RuntimeError(
-                f"{name}.{key} goes into C++ at import, and the job's import gave it another value than the caller's: "
-                "put what the import reads in send= or env="
+                f"{'.'.join(names)} goes into C++ at import, and the job's import gave it another value than the "
+                "caller's: declare the C++ inside the function, put what the import reads in send= or env=, "
+                "or sort a set that it is made from"
             )
     adopted = set(map(id, unpickler.adopter.classes.values()))
     for (name, key), item in made.items():

@@ -25,7 +25,7 @@ def main() -> None:
     if sys.argv[1] == "map":
         _map()
     else:
-        _reduce(Path(sys.argv[2]), [Path(part) for part in sys.argv[3:]])
+        _reduce(Path(sys.argv[2]).absolute(), [Path(part).absolute() for part in sys.argv[3:]])
 
 
 def _report(_kind: object, error: BaseException, trace: TracebackType | None) -> None:
@@ -43,13 +43,12 @@ def _report(_kind: object, error: BaseException, trace: TracebackType | None) ->
 
 
 def _map() -> None:
+    folder = Path.cwd()  # which the user's code may leave
     (fn, reduce, reading), _ = sending.loads(parcel.read("functions"))
     reader = _Reader(reading)
     for _, output, url, first, last in steps():
         try:
-            _write(
-                Path(output).absolute(), reduce, (fn(events) for events in reader.chunks(url, int(first), int(last)))
-            )
+            _write(folder / output, reduce, (fn(events) for events in reader.chunks(url, int(first), int(last))))
         except Exception:
             print(f"In entries {first} to {last} of {unquote(url.rpartition('/')[2])}:", file=sys.stderr)
             raise
