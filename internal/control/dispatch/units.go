@@ -173,7 +173,12 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Starved = u.Starved || a.Starved()
 	}
 	for _, a := range p.Avoided() {
-		u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
+		if at := place(a.GetSite(), a.GetHost(), a.GetPilot()); queue.Outgrew(a) {
+			u.Avoid = slices.Insert(u.Avoid, 0, at)
+			u.Outgrew++
+		} else {
+			u.Avoid = append(u.Avoid, at)
+		}
 	}
 	if p.Merges() {
 		u.Resume = nearParts(j)

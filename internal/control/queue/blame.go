@@ -15,6 +15,11 @@ const movesToConfirm = 8
 // PassedOn reports whether an attempt ended only to have another machine confirm that some steps fail.
 func PassedOn(a *api.Attempt) bool { return a.GetUsage().GetFailedEnd() > 0 }
 
+// Outgrew reports whether an attempt ran out of memory, time or disk. The next gets more, so that says little of its machine or its step.
+func Outgrew(a *api.Attempt) bool {
+	return CostsTry(a.GetOutcome()) && a.GetOutcome() != api.Outcome_OUTCOME_FAILED
+}
+
 // failures returns the attempts that failed while they had the piece's first step, as pieces that it was cut from did, oldest first.
 func (p *Piece) failures() (failed []*api.Attempt) {
 	for _, run := range p.Job.Earlier {
@@ -48,10 +53,12 @@ func (p *Piece) Confirmed(id *api.AttemptID) *api.Confirmed {
 		return nil
 	}
 	here := j.Earlier[i].GetAttempt()
-	elsewhere := func(a *api.Attempt) bool {
-		return a.GetSite() != here.GetSite() || a.GetHost() != here.GetHost() || a.GetPilot() != here.GetPilot()
+	elsewhere := func(a *api.Attempt) bool { return a.GetSite() != here.GetSite() || a.GetHost() != here.GetHost() }
+	if !slices.ContainsFunc(p.Avoided(), elsewhere) { // the scheduler has found no other host
+		onOtherHost := elsewhere
+		elsewhere = func(a *api.Attempt) bool { return onOtherHost(a) || a.GetPilot() != here.GetPilot() }
 	}
-	if !slices.ContainsFunc(p.Avoided(), elsewhere) { // the scheduler has found no other
+	if !slices.ContainsFunc(p.Avoided(), elsewhere) { // nor another pilot
 		return nil
 	}
 	confirmed, moves := &api.Confirmed{}, 0
@@ -59,7 +66,7 @@ func (p *Piece) Confirmed(id *api.AttemptID) *api.Confirmed {
 		if PassedOn(a) {
 			moves++
 		}
-		if u := a.GetUsage(); elsewhere(a) && (PassedOn(a) || CostsTry(a.GetOutcome())) {
+		if u := a.GetUsage(); elsewhere(a) && (PassedOn(a) || a.GetOutcome() == api.Outcome_OUTCOME_FAILED) {
 			confirmed.Steps = append(confirmed.Steps, &api.StepRange{First: u.GetNextStep(), End: max(u.GetFailedEnd(), u.GetNextStep()+1)})
 		}
 	}

@@ -74,3 +74,24 @@ func TestAMachineIsBlamedOnlyForAStepThatSucceedsElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestRunningOutOfSomethingThatIsThenRaisedConfirmsNoStep(t *testing.T) {
+	for _, outcome := range []api.Outcome{api.Outcome_OUTCOME_OUT_OF_TIME, api.Outcome_OUTCOME_OUT_OF_MEMORY, api.Outcome_OUTCOME_OUT_OF_DISK} {
+		outgrown, last := failedAt("good", 3), &api.Attempt{Pilot: "bad"}
+		outgrown.Outcome = outcome
+		if c := sixSteps(2, outgrown, failedAt("bad", 3), last).Piece(0, 6).Confirmed(last.GetId()); c == nil || len(c.GetSteps()) > 0 {
+			t.Errorf("after %v it is told %v", outcome, c)
+		}
+	}
+}
+
+func TestPilotsOfOneHostConfirmEachOtherOnlyIfThereIsNoOtherHost(t *testing.T) {
+	far, last := failedAt("far", 1), &api.Attempt{Pilot: "b"}
+	far.Host = "other"
+	if s := sixSteps(2, far, failedAt("a", 0), last).Piece(0, 6).Confirmed(last.GetId()).GetSteps(); len(s) != 1 || s[0].GetFirst() != 1 {
+		t.Errorf("beside another host, %v are confirmed", s)
+	}
+	if s := sixSteps(2, far, failedAt("b", 0), passedOn("a", 0, 6), last).Piece(0, 6).Confirmed(last.GetId()).GetSteps(); len(s) != 2 || s[1].GetEnd() != 6 {
+		t.Errorf("once the other host has gone, %v are confirmed", s)
+	}
+}

@@ -41,6 +41,8 @@ type Job struct {
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
 	Avoid    []Place // where it failed
+	// Outgrew counts the first of them, where it only ran out of something that it now has more of.
+	Outgrew int
 	// AvoidsUntil is when it may go back to those places if no other is known.
 	AvoidsUntil float64
 	// Starved says that an earlier attempt gave up waiting for an input, so the job waits until all are there.

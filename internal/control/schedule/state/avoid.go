@@ -8,6 +8,7 @@ import (
 
 // A job that has failed is tried next on another host if the grid has one that fits, in whichever region, and else on another pilot.
 // A site may be at fault as a whole, so after a few failures there other sites come first.
+// A place where it only ran out of memory, time or disk comes before one where it failed otherwise.
 
 // Novelty says how a place differs from those where a job has failed.
 type Novelty int
@@ -15,7 +16,10 @@ type Novelty int
 const (
 	noPilot Novelty = iota - 1
 	SamePilot
+	outgrownPilotOfSameHost
 	sameHost
+	outgrownPilot
+	outgrownHost
 	badSite // another host of a site where it has failed siteFailures times
 	otherHost
 )
@@ -23,11 +27,19 @@ const (
 const siteFailures = 3
 
 func (j *Job) novelty(at spec.Place) Novelty {
+	outgrown, failed := j.Avoid[:j.Outgrew], j.Avoid[j.Outgrew:]
+	onHost := func(o spec.Place) bool { return o.Host == at.Host }
 	switch {
-	case slices.Contains(j.Avoid, at):
+	case slices.Contains(failed, at):
 		return SamePilot
-	case slices.ContainsFunc(j.Avoid, func(o spec.Place) bool { return o.Host == at.Host }):
+	case slices.ContainsFunc(failed, onHost) && slices.Contains(outgrown, at):
+		return outgrownPilotOfSameHost
+	case slices.ContainsFunc(failed, onHost):
 		return sameHost
+	case slices.Contains(outgrown, at):
+		return outgrownPilot
+	case slices.ContainsFunc(outgrown, onHost):
+		return outgrownHost
 	case len(j.Avoid) < siteFailures:
 		return otherHost
 	}

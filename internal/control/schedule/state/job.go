@@ -61,6 +61,7 @@ type Job struct {
 	Preempted   int32 // those of them that were stopped on purpose
 	Starved     bool
 	Avoid       []spec.Place
+	Outgrew     int
 	AvoidsUntil float64
 	Resume      *Region // where its checkpoint or its parts are
 	Homing      bool    // only that region may take it yet
