@@ -37,3 +37,18 @@ func TestAJobWhoseInputsOverflowTheCachesIsPromisedNoData(t *testing.T) {
 		t.Error("no job waits")
 	}
 }
+
+func TestJobsThatFitNoPilotShareNoClassWithThoseThatDo(t *testing.T) {
+	g := newRig(t, Config{Window: 16})
+	const lent = gib + 1000
+	pilot := g.join(Machine{Region: "a", Cores: 1, Memory: lent})
+	for i := range int64(300) {
+		g.submit(Task{User: "u"}, Job{Needs: Needs{Memory: 2*gib + i}})
+	}
+	g.submit(Task{User: "u"}, many(100, Job{Needs: Needs{Memory: lent + 1}})...)
+	g.expect()
+	if n := len(g.state.Window); n > 0 {
+		t.Errorf("%d jobs that fit no pilot are in the window", n)
+	}
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Needs: Needs{Memory: lent}}), pilot})
+}

@@ -36,8 +36,7 @@ const (
 // Feed returns u's feed for some needs, and makes it if it is new.
 func (s *Grid) Feed(u *User, n spec.Needs) *feed {
 	if len(u.feeds) >= exactFeeds && u.feeds[s.classes[keyOf(n.Cores, n.Memory, n.Tags)]] == nil {
-		spare := max(bits.Len64(uint64(n.Memory))-coarseBits, 0)
-		n.Memory = n.Memory >> spare << spare
+		n.Memory = s.coarse(n.Memory)
 	}
 	c := s.class(n.Cores, n.Memory, n.Tags)
 	f := u.feeds[c]
@@ -47,6 +46,20 @@ func (s *Grid) Feed(u *User, n spec.Needs) *feed {
 		c.feeds = append(c.feeds, f)
 	}
 	return f
+}
+
+// coarse rounds memory down, but never to what a pilot with too little for it has: jobs that fit nothing would fill the window.
+func (s *Grid) coarse(memory int64) int64 {
+	spare := max(bits.Len64(uint64(memory))-coarseBits, 0)
+	rounded := memory >> spare << spare
+	for _, r := range s.Regions {
+		for _, sh := range r.shapes {
+			if sh.memory < memory {
+				rounded = max(rounded, sh.memory+1)
+			}
+		}
+	}
+	return rounded
 }
 
 // Postpone leaves jobs outside the window until f's turn comes.
