@@ -116,3 +116,20 @@ func TestAJobThatWasStuckOnStoresIsGivenUpOnceItsDiskHangs(t *testing.T) {
 	}
 	p.until("its attempt is stopped", stuck(b, api.Trouble_TROUBLE_DISK), func(r *api.SyncResponse) bool { return len(r.Stop) == 1 })
 }
+
+func TestAJobThatHasNotRunMovesOnPastTwoCutOffPilots(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 2})
+	task, p := g.submit(1), g.pilot("first")
+	b := p.take()
+	for i := range 3 {
+		req, next := stuck(b, api.Trouble_TROUBLE_STORES), g.pilot(fmt.Sprint("p", i))
+		if b.GetAwaitStores() {
+			req.Held[0].Phase = api.Held_PHASE_FETCHING
+		}
+		if b, p = next.takeFrom(p, req, time.Minute), next; b == nil {
+			t.Fatalf("the job stays after %d moves", i)
+		}
+	}
+	p.succeed(b, "a", "b")
+	g.expectCommitted(task, 4)
+}

@@ -20,6 +20,8 @@ const (
 	blindMoves = 2
 	// mostMoves is how often it may move for that at all, which is far from the losses at which a job fails.
 	mostMoves = 10
+	// unrunMoves is how many more of each it has while it waits for a store before it starts, when a move loses no work.
+	unrunMoves = 10
 	// mostReprieves bounds how long pilots that keep falling ill and recovering can hold up another's job.
 	mostReprieves = 10
 	// troubledShown is how many such pilots get a line each among the grid's problems.
@@ -128,6 +130,9 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 	}
 	piece := j.Piece(a.id.Piece, a.end)
 	moves := piece.MovesForStores()
+	if a.phase == api.Held_PHASE_FETCHING {
+		moves -= unrunMoves
+	}
 	if moves < blindMoves || moves >= mostMoves {
 		return nil, moves < blindMoves
 	}
