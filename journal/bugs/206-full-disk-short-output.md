@@ -16,3 +16,5 @@
 
 **Why no look can close it.** A write that fails changes nothing on the disk, so the files are those of a program that chose not to write. Only the call's result differs, and the kernel gives that to the caller alone.
 A seccomp filter runs before the call. To see results takes `ptrace` on every write, which would bar the job's own debuggers, and which many sites forbid. Room cannot be reserved for files that do not exist yet, except by a file system for each job, which needs root.
+
+**A paused pilot.** That proof covers a spell between two timely looks, and not this. To count a late look as a finding, whenever the room could have been filled meanwhile, would throw away sound runs: all of them after a pause of 10 s with under 100 GiB free. So it was not built. The sandbox's supervisor could look while only the pilot is paused. That has not been tried.

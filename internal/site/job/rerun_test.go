@@ -56,9 +56,11 @@ func TestAJobMayReadTheStartOfManyColdFiles(t *testing.T) {
 	for i := range 8 {
 		b.Inputs = append(b.Inputs, m.input(fmt.Sprint(i), strings.Repeat("A", 3<<20)))
 	}
-	// A starved machine holds up warm reads too, which rightly ends an attempt. No cold read may.
+	// A starved machine holds up warm reads too, which rightly ends an attempt. No cold read may,
+	// and one attempt must get through with every file cold at its start.
 	o := m.run(b)
 	for end := time.Now().Add(2 * time.Minute); strings.Contains(o.GetReason(), stream.ErrGaveUp.Error()) && !source.met.Load() && time.Now().Before(end); {
+		source.warmed.Clear()
 		o = m.run(b)
 	}
 	o.gives(map[string]string{"stdout": strings.Repeat("1500000\n", 8)})
