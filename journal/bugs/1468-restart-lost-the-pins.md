@@ -12,4 +12,4 @@
 
 **Cost.** Until then, a full cache fetches a file that outgrows its memory for each reader, as in 0.5.0.
 
-**Still open.** A cache that alone has lost the leader cannot know of a job that is bound meanwhile, and cannot tell that from a grid with no leader. It either evicts, or fetches for each reader, which costs more.
+**Still open.** A cache that alone has lost the leader cannot know of a job that is bound meanwhile, and cannot tell that from a grid with no leader. It either evicts, or fetches for each reader, which costs more. `known-issues/1468-cut-off-cache-evicts-bound-job.py` shows it.
