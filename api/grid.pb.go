@@ -2069,6 +2069,7 @@ type Person struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Issuer        string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	LinkOrder     uint64                 `protobuf:"varint,4,opt,name=link_order,json=linkOrder,proto3" json:"link_order,omitempty"` // higher for each later link to the account; 0 if a login took it, or release 0.5 linked it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2122,6 +2123,13 @@ func (x *Person) GetSubject() string {
 		return x.Subject
 	}
 	return ""
+}
+
+func (x *Person) GetLinkOrder() uint64 {
+	if x != nil {
+		return x.LinkOrder
+	}
+	return 0
 }
 
 type DrainSiteRequest struct {
@@ -2700,11 +2708,13 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tissued_ms\x18\x02 \x01(\x03R\bissuedMs\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\tR\bissuedBy\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\rR\x05keyId\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"N\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"m\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
-	"\asubject\x18\x03 \x01(\tR\asubject\">\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1d\n" +
+	"\n" +
+	"link_order\x18\x04 \x01(\x04R\tlinkOrder\">\n" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\bR\x06resume\"\x13\n" +

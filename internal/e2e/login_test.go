@@ -159,6 +159,16 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	expect(login("new.yaml", account("s5", "")), "Logged in as s5")
 	g.Run("admin", "link", "alice", "s5")
 	expect(login("new.yaml", account("s5", "")), "Logged in as alice")
+	g.Run("admin", "link", "s5", "s5")
+	expect(login("new.yaml", account("s5", "")), "Logged in as s5")
+
+	// The newest link decides, whatever names the account has already.
+	configure("user_claim: preferred_username, allow_groups: [/cms]")
+	expect(login("six.yaml", account("6", "asmith")), "Logged in as asmith")
+	for _, name := range []string{"alice", "carol", "asmith", "alice"} {
+		g.Run("admin", "link", name, "6")
+		expect(login("six.yaml", account("6", "asmith")), "Logged in as "+name)
+	}
 
 	configure(`client_secret: shared, scopes: [org.cilogon.userinfo], allow_groups: ["CO:COU:eic:members:active"]`)
 	cilogon := map[string]any{"sub": "http://cilogon.org/serverA/users/12", "isMemberOf": []string{"CO:COU:eic:members:active"}}

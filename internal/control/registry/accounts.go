@@ -1,31 +1,58 @@
 package registry
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
-// linkedName returns the name under which an account logs in: the one that it has, if it has one, and else the one that its claim gives.
-// A subject never changes, so where that is the claim, any other name of the account is by an admin's link and comes first.
-func (s *Service) linkedName(ctx context.Context, claimed *api.Person, bySubject bool) (string, error) {
+// accountNames lists the names that p's account has.
+func (s *Service) accountNames(ctx context.Context, p *api.Person) (names []*api.Person, err error) {
 	if err := s.log.Barrier(ctx); err != nil {
-		return "", unavailable(err)
+		return nil, unavailable(err)
 	}
-	var names []string
-	err := s.log.View(func(r pebble.Reader) error {
-		return record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
-			if sameAccount(p, claimed) && (!bySubject || p.GetName() != claimed.GetName()) {
-				names = append(names, p.GetName())
+	err = s.log.View(func(r pebble.Reader) error {
+		return record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, other *api.Person) (bool, error) {
+			if sameAccount(other, p) {
+				names = append(names, other)
 			}
 			return true, nil
 		})
 	})
-	if len(names) != 1 {
-		return claimed.GetName(), err
+	return names, err
+}
+
+// linkedName returns the name under which an account logs in: the one that an admin linked last, or else its only one, or else the one that its claim gives.
+func (s *Service) linkedName(ctx context.Context, claimed *api.Person) (string, error) {
+	names, err := s.accountNames(ctx, claimed)
+	if len(names) > 0 {
+		newest := slices.MaxFunc(names, func(a, b *api.Person) int { return cmp.Compare(a.GetLinkOrder(), b.GetLinkOrder()) })
+		if newest.GetLinkOrder() > 0 || len(names) == 1 {
+			return newest.GetName(), err
+		}
 	}
-	return names[0], err
+	return claimed.GetName(), err
+}
+
+// orderLink makes a link the newest of its account. An older matchmaker would take such a record for another account's,
+// so until none is left a link has no order, and is refused if it would need one.
+func (s *Service) orderLink(ctx context.Context, link *api.Person) error {
+	names, err := s.accountNames(ctx, link)
+	link.LinkOrder = 0
+	if s.Known(queue.Safeguards) {
+		for _, p := range names {
+			link.LinkOrder = max(link.LinkOrder, p.GetLinkOrder())
+		}
+		link.LinkOrder++
+	} else if slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() != link.GetName() }) {
+		return connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
+	}
+	return err
 }

@@ -142,6 +142,9 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	if err := s.orderLink(ctx, req); err != nil {
+		return nil, err
+	}
 	return req, s.logCredential(ctx, &Credential{Link: req})
 }
 
@@ -170,7 +173,7 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		}))
 	})
 	switch {
-	case err != nil || tied && proto.Equal(holder, p):
+	case err != nil || tied && sameAccount(holder, p):
 		return err
 	case tied || used && !shown:
 		return errNameTaken

@@ -88,7 +88,7 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	given, _ := claims[config.UserClaim].(string)
-	name, err := l.linkedName(ctx, &api.Person{Name: userName(given), Issuer: config.Issuer, Subject: token.Subject}, config.UserClaim == "sub")
+	name, err := l.linkedName(ctx, &api.Person{Name: userName(given), Issuer: config.Issuer, Subject: token.Subject})
 	if err != nil {
 		return nil, err
 	}
