@@ -14,6 +14,9 @@ import (
 // mostEntries bounds a folder that is rebuilt. Each entry costs a mount, of which a namespace has only fs.mount-max.
 const mostEntries = 1000
 
+// mostTries bounds the attempts at a mount whose file is being replaced.
+const mostTries = 100
+
 // mayRebuild reports whether dir can be shown entry by entry, from a folder made in sandboxes, and still look like itself.
 // On another device it could not: programs that keep to one file system would skip its entries in silence.
 // Nor may it hold a mount, which may be dead or hung.
@@ -44,9 +47,12 @@ func firstNames(dir string, n int) ([]string, error) {
 }
 
 // mountOwn shows at target an empty folder on the disk of the sandbox whose tree is built on root.
-func mountOwn(root, target string) error {
+func mountOwn(root, target string, mode os.FileMode) error {
 	dir, err := os.MkdirTemp(filepath.Dir(root), "rebuilt")
 	if err != nil {
+		return err
+	}
+	if err := os.Chmod(dir, mode); err != nil {
 		return err
 	}
 	return unix.Mount(dir, target, "", unix.MS_BIND, "")
@@ -55,11 +61,10 @@ func mountOwn(root, target string) error {
 // attachEntry shows a listed file, or nothing if it has gone. The kernel refuses to bind one that is being replaced,
 // and a mount point left by that would pass for an empty file.
 func attachEntry(source, target string, bind func() error) error {
-	const tries = 100
 	if _, err := os.Lstat(target); err == nil {
 		return bind() // the mount point is another's
 	}
-	for range tries {
+	for range mostTries {
 		if err := mountPoint(source, target); unreachable(err) {
 			return nil
 		} else if err != nil {
@@ -72,5 +77,5 @@ func attachEntry(source, target string, bind func() error) error {
 			return err
 		}
 	}
-	return fmt.Errorf("it was replaced %d times in a row", tries)
+	return fmt.Errorf("it was replaced %d times in a row", mostTries)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -32,7 +33,7 @@ func (h *Host) CheckMounts(optional map[string]string, elsewhere ...string) erro
 			return err
 		}
 	}
-	for _, m := range h.mounts {
+	for _, m := range whole {
 		if m.Shared && exists(m.Source+"/.") && h.who.closed(m.Source)&unix.X_OK != 0 && innermost(plan, m.Target) == m {
 			return fmt.Errorf("cannot show %s to jobs: they run as nobody, who may not enter it; open it with chmod o+rx", m.Source)
 		}
@@ -48,12 +49,15 @@ func (h *Host) checkSecret(path string, whole, plan []mount) error {
 	}
 	file := places[len(places)-1]
 	// The last is how the kernel names a shell's here-document.
-	if len(targets(whole, file)) == 0 || exists(file+"/.") || h.who.cannotRead(file) || strings.HasSuffix(file, " (deleted)") {
+	if len(targets(whole, file)) == 0 || exists(file+"/.") || h.who.cannotRead(whole, file) || strings.HasSuffix(file, " (deleted)") {
 		return nil
 	}
 	// Factories of every release name their own machine's files, which are mostly in its system folders.
 	if !exists(file) && !slices.ContainsFunc(whole, func(m mount) bool { return m.Shared && within(file, m.Source) }) {
 		return nil
+	}
+	if bound, _ := mountinfo.Mounted(file); bound { // a mount point cannot be replaced
+		places = places[:len(places)-1]
 	}
 	for _, place := range places {
 		if dir := filepath.Dir(place); len(targets(plan, dir)) > 0 {
@@ -77,7 +81,18 @@ func whyWhole(dir, sandboxes string) string {
 	return "holds a mount point"
 }
 
-// cannotRead reports whether permissions keep programs from a file.
-func (id identity) cannotRead(file string) bool {
-	return errors.Is(unix.Access(file, unix.R_OK), unix.EACCES) || id.closed(file)&unix.R_OK != 0 || id.closed(filepath.Dir(file))&unix.X_OK != 0
+// cannotRead reports whether permissions keep programs from a file, wherever plan shows it.
+func (id identity) cannotRead(plan []mount, file string) bool {
+	if errors.Is(unix.Access(file, unix.R_OK), unix.EACCES) || id.closed(file)&unix.R_OK != 0 {
+		return true
+	}
+	closed := filepath.Dir(file)
+	for closed != "/" && id.closed(closed)&unix.X_OK == 0 {
+		closed = filepath.Dir(closed)
+	}
+	// A mount opens the way to its source, and that folder too if it can be rebuilt.
+	return closed != "/" && !slices.ContainsFunc(targets(plan, file), func(at string) bool {
+		source := innermost(plan, at).Source
+		return !within(closed, source) || closed == source && source != filepath.Dir(file)
+	})
 }

@@ -1,10 +1,13 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func crowd(t *testing.T, dir string) {
@@ -132,5 +135,69 @@ func TestAnotherMachinesPathsAreNotRefused(t *testing.T) {
 	put(t, token, "secret")
 	if err := h.CheckMounts(nil, dir, token); err == nil {
 		t.Error("a token that is on this machine after all is not refused")
+	}
+}
+
+func TestAClosedFolderOnTheWayKeepsASecret(t *testing.T) {
+	site := t.TempDir()
+	token := site + "/private/tess/token"
+	put(t, token, "secret")
+	put(t, site+"/private/tess/notes", "notes")
+	must(t, errors.Join(os.Chmod(site, 0o755), os.Chmod(site+"/private", 0o700)))
+	h := newHost(t, Config{Dir: apart(t) + "/cells", Mounts: []string{site}, Hide: []string{token}})
+	if h.who.Demote = os.Geteuid() != nobody; !h.who.Demote { // as for a root pilot
+		t.Skip("the files are nobody's")
+	}
+	must(t, h.CheckMounts(nil))
+	for dir, why := range map[string]string{site + "/private/tess": "cannot keep", t.TempDir(): "chmod o+rx"} {
+		if why != "cannot keep" {
+			put(t, dir+"/file", "")
+			must(t, os.Chmod(dir, 0o700))
+		}
+		if err := h.CheckMounts(map[string]string{"/cvmfs/repo": dir}); !strings.Contains(fmt.Sprint(err), why) {
+			t.Errorf("a repository gives %v, want %q", err, why)
+		}
+	}
+}
+
+func TestAKubernetesVolumeOfSecretsIsShownEmpty(t *testing.T) {
+	site := t.TempDir()
+	volume := site + "/volume"
+	renew := func(version string) {
+		put(t, volume+"/"+version+"/token", "secret")
+		relink(t, version, volume+"/..data")
+	}
+	renew("..1")
+	relink(t, "..data/token", volume+"/token")
+	put(t, site+"/notes", "notes")
+	must(t, os.Chmod(site, 0o755))
+	h := newHost(t, Config{Dir: apart(t) + "/cells", Mounts: []string{site}, Hide: []string{volume + "/token"}})
+	must(t, h.CheckMounts(nil))
+	box := acquire(t, h, "ada")
+	must(t, box.Ready())
+	renew("..2")
+	if got := shell(t, box, "grep -Rh secret "+site+"; cat "+site+"/notes"); got != "notes" {
+		t.Errorf("a job reads %q", got)
+	}
+	relink(t, "..data/settings", volume+"/settings")
+	if h.CheckMounts(nil) == nil {
+		t.Error("a volume that has other files is not refused")
+	}
+}
+
+func TestASecretThatIsAMountPointIsNotRefused(t *testing.T) {
+	if !inOwnNamespaces(t) {
+		return
+	}
+	site, token := t.TempDir(), t.TempDir()+"/token"
+	put(t, token, "secret")
+	put(t, site+"/token", "")
+	put(t, site+"/notes", "notes")
+	must(t, unix.Mount(token, site+"/token", "", unix.MS_BIND, ""))
+	t.Cleanup(func() { _ = unix.Unmount(site+"/token", unix.MNT_DETACH) })
+	h := newHost(t, Config{Mounts: []string{site}, Hide: []string{site + "/token"}})
+	must(t, h.CheckMounts(nil))
+	if got := shell(t, acquire(t, h, "ada"), "cd "+site+"; cat token notes"); got != "notes" {
+		t.Errorf("a job reads %q", got)
 	}
 }

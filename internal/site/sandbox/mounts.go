@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -140,7 +141,7 @@ func enterRoot(root string, plan []mount) error {
 	if _, err := os.Stat(root); err != nil { // mount's own error would pass for a refusal
 		return err
 	}
-	if err := mountEmpty(root); err != nil {
+	if err := mountEmpty(root, 0o755); err != nil {
 		return err
 	}
 	// Otherwise showing a folder above root would copy the half-built tree into itself.
@@ -207,24 +208,30 @@ func (m mount) attach(root string) error {
 	return bind()
 }
 
-// cover makes no mount point, since that would be in a folder of the host's.
-func (m mount) cover(root, target string) error {
-	switch info, err := os.Stat(target); {
-	case unreachable(err):
-		return nil
-	case err != nil:
-		return err
-	case !info.IsDir():
-		return unix.Mount("/dev/null", target, "", unix.MS_BIND, "")
+// cover makes no mount point, since that would be in a folder of the host's. What it covers may go, or be made anew, meanwhile.
+func (m mount) cover(root, target string) (err error) {
+	for range mostTries {
+		var info fs.FileInfo
+		switch info, err = os.Stat(target); {
+		case unreachable(err):
+			return nil
+		case err != nil:
+			return err
+		case !info.IsDir():
+			err = unix.Mount("/dev/null", target, "", unix.MS_BIND, "")
+		case m.Own:
+			err = mountOwn(root, target, 0o755&^m.Closed)
+		default:
+			err = mountEmpty(target, 0o755&^m.Closed)
+		}
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+		if info.IsDir() && info.Sys().(*syscall.Stat_t).Nlink == 0 {
+			return nil // removed since it was bound as an entry, so it stays empty
+		}
 	}
-	empty := mountEmpty
-	if m.Own {
-		empty = func(dir string) error { return mountOwn(root, dir) }
-	}
-	if err := empty(target); err != nil {
-		return err
-	}
-	return os.Chmod(target, 0o755&^m.Closed)
+	return err
 }
 
 // unreachable reports whether a path leads nowhere for the pilot, and so for its jobs.
@@ -249,8 +256,8 @@ func mountPoint(source, target string) error {
 	return unix.Mknod(target, cmp.Or(kind, unix.S_IFREG)|0o644, 0)
 }
 
-func mountEmpty(dir string) error {
-	if err := unix.Mount("tmpfs", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=1m"); err != nil {
+func mountEmpty(dir string, mode fs.FileMode) error {
+	if err := unix.Mount("tmpfs", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, fmt.Sprintf("mode=%o,size=1m", mode)); err != nil {
 		return fmt.Errorf("mount a tmpfs: %w", err)
 	}
 	return nil

@@ -41,11 +41,17 @@ func restrict(root string, plan []mount) error {
 		err := remount(m.Mountpoint, m.Options, flags)
 		// One that came along inside another may be covered, or lie in a folder that is closed. Programs cannot reach it either.
 		unreachable := errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOTDIR)
-		if err != nil && (path == over.Target || !unreachable) {
+		if err != nil && (path == over.Target || !unreachable) && !dropped(m.ID) {
 			return err
 		}
 	}
 	return nil
+}
+
+// dropped reports whether a mount has gone, as it does when the host removes what it covers.
+func dropped(id int) bool {
+	left, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.ID != id, m.ID == id })
+	return err == nil && len(left) == 0
 }
 
 // remount adds flags to a mount that has the given options. The kernel refuses to drop those that came from the host, and keeps its own of access times.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -8,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // secrets is what no sandbox shows, whichever mount brings it in.
@@ -188,26 +191,48 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 	}
 	if s.known != nil {
 		for _, dir := range s.known() {
-			plan = cover(plan, dir)
+			if len(targets(plan, dir)) > 0 && !dead(dir) {
+				plan = cover(plan, dir)
+			}
 		}
 	}
 	return plan, nil
 }
 
+// dead reports whether a path is on a disk that has failed, where it can be neither covered nor read.
+func dead(path string) bool {
+	_, err := os.Stat(path)
+	errno, _ := errors.AsType[unix.Errno](err)
+	return slices.Contains([]unix.Errno{unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE, unix.EIO, unix.EHOSTDOWN}, errno)
+}
+
 // without leaves names out of the folder dir, which is shown at target, if it may be rebuilt.
 func (s *secrets) without(plan []mount, dir, target string, names []string) ([]mount, error) {
 	leftOut := func(name string) bool { return slices.Contains(names, name) }
-	first, err := firstNames(dir, len(names)+1)
+	bare, err := holdsOnly(dir, names)
 	if err != nil {
 		return plan, err
 	}
-	if len(slices.DeleteFunc(first, leftOut)) == 0 { // a folder that shows nothing looks the same on any device
+	if bare { // a folder that shows nothing looks the same on any device
 		return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, func(string) bool { return true })
 	}
 	if ok, err := mayRebuild(dir, s.dir); !ok {
 		return plan, err
 	}
 	return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, leftOut)
+}
+
+// holdsOnly reports whether a folder has no files but names. A Kubernetes volume has a link for each file,
+// and keeps their contents in a few entries that begin with two dots.
+func holdsOnly(dir string, names []string) (bool, error) {
+	const mostDotted = 4 // the link ..data and its folder, twice during a renewal
+	first, err := firstNames(dir, len(names)+mostDotted+1)
+	if err != nil {
+		return false, err
+	}
+	others := slices.DeleteFunc(first, func(name string) bool { return slices.Contains(names, name) })
+	return len(others) == 0 || len(others) <= mostDotted && slices.Contains(others, "..data") &&
+		!slices.ContainsFunc(others, func(name string) bool { return !strings.HasPrefix(name, "..") }), nil
 }
 
 func cover(plan []mount, path string) []mount {
