@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ func (p *Pilot) inspect() error {
 	var err error
 	crowd := filepath.Dir(filepath.Dir(p.dir))
 	p.roster = enterRoster(rosterDir(), p.dir)
+	p.roster.keep(2*time.Second, 10*time.Minute)
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
 		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) }, Known: p.roster.others,

@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // foundBeside makes folders, and returns those that the pilot in own takes for other pilots'.
@@ -79,5 +82,24 @@ func TestARosterThatOthersMayWriteToIsNotBelieved(t *testing.T) {
 	}
 	if got := enterRoster(dir, t.TempDir()).others(); got != nil {
 		t.Errorf("it hides %q", got)
+	}
+}
+
+func TestAnIdlePilotStaysListedWhenTmpIsCleaned(t *testing.T) {
+	dir := t.TempDir() + "/roster"
+	idle, killed := enterRoster(dir, t.TempDir()), enterRoster(dir, t.TempDir())
+	if err := errors.Join(os.Remove(idle.link), unix.Lutimes(killed.link, make([]unix.Timeval, 2))); err != nil {
+		t.Fatal(err)
+	}
+	idle.keep(time.Millisecond, time.Millisecond)
+	defer idle.leave()
+	for _, link := range []string{idle.link, killed.link} {
+		for end := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+			if info, err := os.Lstat(link); err == nil && info.ModTime().Unix() > 0 {
+				break
+			} else if time.Now().After(end) {
+				t.Fatalf("a link is not renewed: %v", err)
+			}
+		}
 	}
 }

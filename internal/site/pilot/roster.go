@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,20 +20,24 @@ import (
 // have that account's rights, so each pilot must hide the others, and a mount is too large to search for them.
 type roster struct {
 	dir, link, work string
+	err             error // why this pilot could not be listed
+	stop            context.CancelFunc
+	keeping         sync.WaitGroup
 }
+
+const noRoster = "this account's pilots cannot find each other: keep their --dir out of every --mount"
 
 // rosterDir does not heed TMPDIR, which batch systems set anew for each pilot.
 func rosterDir() string { return fmt.Sprintf("/tmp/tess-roster-%d", os.Geteuid()) }
 
 // enterRoster lists the pilot that works in the folder work.
 func enterRoster(dir, work string) *roster {
-	r := &roster{dir: dir, link: filepath.Join(dir, rand.Text())}
-	var err error
-	if r.work, err = filepath.EvalSymlinks(work); err == nil {
-		err = r.enter()
+	r := &roster{dir: dir, link: filepath.Join(dir, rand.Text()), stop: func() {}}
+	if r.work, r.err = filepath.EvalSymlinks(work); r.err == nil {
+		r.err = r.enter()
 	}
-	if err != nil {
-		slog.Warn("this account's pilots cannot find each other: keep their --dir out of every --mount", "error", err)
+	if r.err != nil {
+		slog.Warn(noRoster, "error", r.err)
 		return r
 	}
 	go r.prune() // another pilot's disk may hang
@@ -49,6 +56,33 @@ func (r *roster) enter() error {
 		return err
 	}
 	return nil
+}
+
+// keep has the pilot stay listed until it leaves. Cleaners of /tmp remove what is old, so it renews the dates
+// of all links, killed pilots' too, and soon makes its own again if that goes nonetheless.
+func (r *roster) keep(enterEvery, touchEvery time.Duration) {
+	var ctx context.Context
+	ctx, r.stop = context.WithCancel(context.Background())
+	r.keeping.Go(func() {
+		for enter, touch := time.Tick(enterEvery), time.Tick(touchEvery); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-enter:
+				_ = r.enter() // it is tried again
+			case <-touch:
+				r.touch()
+			}
+		}
+	})
+}
+
+func (r *roster) touch() {
+	if r.enter() == nil { // or the folder may be another's
+		for link := range r.entries() {
+			_ = unix.Lutimes(link, nil) // its pilot may have left
+		}
+	}
 }
 
 // entries maps the links to their folders.
@@ -87,4 +121,8 @@ func (r *roster) prune() {
 	}
 }
 
-func (r *roster) leave() { _ = os.Remove(r.link) } // one that is left is pruned
+func (r *roster) leave() {
+	r.stop()
+	r.keeping.Wait()
+	_ = os.Remove(r.link) // one that is left is pruned
+}
