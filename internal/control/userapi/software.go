@@ -55,13 +55,24 @@ func (svc *Service) FindPacks(ctx context.Context, req *api.FindPacksRequest) (*
 			searched++
 			return searched < maxPacksSearched
 		})
-		slices.SortStableFunc(found, func(a, b *api.Stored) int { return cmp.Compare(b.GetSize(), a.GetSize()) })
 		resp := &api.FindPacksResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}
-		for _, stored := range found[:min(len(found), maxPacksFound)] {
+		for _, stored := range worthOffering(found, req.GetPrivate()) {
 			resp.Packs = append(resp.Packs, &api.FoundPack{Stored: stored, Capability: svc.grantRead(ctx, stored.GetObject())})
 		}
 		return resp, err
 	})
+}
+
+// worthOffering picks among packs, which are newest first, and returns the largest first. A shared tree
+// cannot use a pack that it has only part of, so its earlier versions' must not crowd out its latest.
+func worthOffering(packs []*api.Stored, private bool) []*api.Stored {
+	largestFirst := func(a, b *api.Stored) int { return cmp.Compare(b.GetSize(), a.GetSize()) }
+	if !private && len(packs) > maxPacksFound {
+		slices.SortStableFunc(packs[maxPacksFound/2:], largestFirst)
+		packs = packs[:maxPacksFound]
+	}
+	slices.SortStableFunc(packs, largestFirst)
+	return packs[:min(len(packs), maxPacksFound)]
 }
 
 // AddPack implements api.SoftwareHandler.

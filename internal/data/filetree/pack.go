@@ -23,7 +23,7 @@ const (
 	smallPack    = 16 << 20
 	largePack    = 128 << 20
 	fewPacks     = 3       // whose uploads have all of a process's lanes; with more, each connection is too short to leave slow start
-	mostNewPacks = 24      // of small files, and of large; every binding lists them all
+	mostNewPacks = 24      // of each kind that divide keeps apart; every binding lists them all
 	spoolBytes   = 1 << 30 // of packs on the local disk at once, before compression
 	packSample   = 8
 )
@@ -76,6 +76,7 @@ func partition(chunks []missing, test func(missing) bool) (yes, no []missing) {
 
 // divide says which of the missing chunks travel in the index, and which in each new pack. A change to a shared tree costs
 // the pack that it is in. So what has just been edited stays out of packs, and small files stay apart from large ones.
+// What has outlived one pack stays apart from what is new, or it would be sent with every change.
 func (d *Draft) divide() (inline []missing, packs [][]missing) {
 	all := d.missing()
 	if sizeOf(all) <= MaxInline {
@@ -84,14 +85,19 @@ func (d *Draft) divide() (inline []missing, packs [][]missing) {
 	if d.only == nil {
 		return nil, intoPacks(all)
 	}
-	if edited, rest := partition(all, func(m missing) bool { return !d.evicted[hash(m.GetHash())] }); sizeOf(edited) <= MaxInline {
+	isNew := func(m missing) bool { return !d.evicted[hash(m.GetHash())] }
+	if edited, rest := partition(all, isNew); sizeOf(edited) <= MaxInline {
 		inline, all = edited, rest
 	}
 	small, large := partition(all, func(m missing) bool { return m.small })
 	if sizeOf(inline)+sizeOf(small) <= MaxInline {
 		inline, small = append(inline, small...), nil
 	}
-	return inline, append(intoPacks(small), intoPacks(large)...)
+	for _, chunks := range [][]missing{small, large} {
+		fresh, evicted := partition(chunks, isNew)
+		packs = slices.Concat(packs, intoPacks(fresh), intoPacks(evicted))
+	}
+	return inline, packs
 }
 
 func intoPacks(all []missing) (packs [][]missing) {

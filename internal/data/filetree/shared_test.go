@@ -71,3 +71,18 @@ func TestEditsOfASharedTreeSpareItsLargeFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatEveryTaskOfASweepSendsIsStoredTwiceAtMost(t *testing.T) {
+	for _, size := range []int{150 << 10, 1 << 20} {
+		s, files := newStore(), map[string][]byte{}
+		for i := range 10 {
+			files[fmt.Sprint("common", i)] = noise(byte(100+i), size)
+		}
+		for task := range 5 {
+			files["own1"], files["own2"] = noise(byte(task), size), noise(byte(50+task), size)
+			if sent := s.share(t, files); task >= 2 && sent > 3*size {
+				t.Errorf("with files of %d bytes, task %d sent %d", size, task, sent)
+			}
+		}
+	}
+}
