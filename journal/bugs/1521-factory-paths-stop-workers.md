@@ -8,6 +8,6 @@
 
 **Fix.** A missing path is refused only inside a mount. The factory lists its own paths in `TESS_FACTORY_PATHS`, which earlier pilots ignore, and those are not refused there either while missing. All stay hidden.
 
-**Test.** `TestAnotherMachinesPathsAreNotRefused`.
+**Test.** `TestAnotherMachinesPathsAreNotRefused`, `TestAPilotIsToldWhichPathsAreTheFactorys`.
 
 **Cost.** If such a path is made later, in a folder that cannot be rebuilt, a job that is already running sees it, as before that fix. A factory of 0.5.0 whose paths are missing inside a worker's mount must be upgraded first.

@@ -100,9 +100,13 @@ func (c *Config) id() string {
 
 func (c *Config) job() (backend.Job, error) {
 	p := c.Pilot
-	args := []string{"--idle-exit", p.Idle.Std().String(), "--notice", p.Notice.Std().String(), fmt.Sprint("--reclaimable=", p.Reclaimable), "--hide", c.Dir}
+	args := []string{"--idle-exit", p.Idle.Std().String(), "--notice", p.Notice.Std().String(), fmt.Sprint("--reclaimable=", p.Reclaimable)}
+	own := []string{c.Dir}
 	if file, ok := strings.CutPrefix(c.Join, "@"); ok {
-		args = append(args, "--hide", file)
+		own = append(own, file)
+	}
+	for _, path := range own {
+		args = append(args, "--hide", path)
 	}
 	for _, tag := range p.Tags {
 		args = append(args, "--tag", tag)
@@ -111,7 +115,7 @@ func (c *Config) job() (backend.Job, error) {
 		args = append(args, "--proxy", p.Proxy)
 	}
 	token, err := auth.FormatInvitation(c.invitation)
-	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: append(args, p.Args...), Setup: p.Setup,
+	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: append(args, p.Args...), Setup: p.Setup, FactoryPaths: own,
 		Token: token, TokenFile: p.TokenFile, Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk), Time: p.Time.Std()}, err
 }
 

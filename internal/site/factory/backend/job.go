@@ -13,6 +13,9 @@ import (
 
 // Job is what each of a factory's pilots is to be.
 type Job struct {
+	// FactoryPaths are those that Args hide, and that a worker need not have.
+	FactoryPaths []string
+
 	Prefix  string // of every pilot's name, and of nothing else in the back end
 	Logs    string // the folder for pilots' output, where the back end can put it there
 	Program string // tess, on the worker
@@ -67,6 +70,9 @@ func (j Job) script(name, preamble, launcher string) string {
 		if part != "" {
 			lines = append(lines, part)
 		}
+	}
+	if len(j.FactoryPaths) > 0 { // a pilot of an earlier release would refuse a flag
+		lines = append(lines, "export TESS_FACTORY_PATHS="+cmdline.Join([]string{strings.Join(j.FactoryPaths, ":")}))
 	}
 	return fmt.Sprintf("%s\n%s %s %s%s\n", strings.Join(lines, "\n"), launcher, start, cmdline.Join(append(words, j.Args...)), input)
 }
