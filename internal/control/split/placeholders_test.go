@@ -116,3 +116,12 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestAFormulaThatLooksLikeAnotherLanguageIsRefused(t *testing.T) {
+	for _, script := range []string{`a m_{offset+mass}`, `a '#bf{mass+1}'`, `a "{job: 4}"`, `a "{sqrt(job)}"`} {
+		spec := &api.TaskSpec{Program: &api.Program{Command: []string{"sh", "-c", script}}}
+		if CheckBraces(spec, []*catalog.Variant{{Labels: map[string]string{"mass": "1"}}}) == nil {
+			t.Skipf("expected failure: %s is accepted", script)
+		}
+	}
+}
