@@ -47,10 +47,11 @@ type job struct {
 type saved struct {
 	job
 	Version
-	size  int64
-	at    time.Time
-	in    *list.List
-	place *list.Element
+	size     int64
+	reserved int64 // from the room: its size, unless it was found on disk with no room for it
+	at       time.Time
+	in       *list.List
+	place    *list.Element
 }
 
 // saveDir keeps each checkpoint in a file that is named for it, and gets that name only once whole.
@@ -76,7 +77,7 @@ func newSaveDir(dir string, limit int64, room Room) *saveDir {
 	return &saveDir{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
 }
 
-// scan takes up the saves that are on disk. It comes before any other call.
+// scan takes up all the saves that are on disk, even past the limit or the room, which only keep new ones out. It comes before any other call.
 func (v *saveDir) scan() error {
 	if err := os.MkdirAll(v.dir, 0o700); err != nil {
 		return err
@@ -105,11 +106,13 @@ func (v *saveDir) scan() error {
 	}
 	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
 	for _, s := range found {
-		if v.reserve(s.job, s.size, 0, s.at) == nil {
-			v.add(s)
-		} else {
-			_ = os.Remove(v.path(s.job, s.Version))
+		if v.usedBytes()+s.size <= v.limit && v.room.Reserve(s.size) == nil {
+			s.reserved = s.size
 		}
+		v.mu.Lock()
+		v.used += s.size
+		v.add(s)
+		v.mu.Unlock()
 	}
 	return nil
 }
@@ -139,7 +142,7 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 	}
 	out := bufio.NewWriterSize(f, int(min(m.Size, 256<<10)))
 	if err = errors.Join(m.Copy(out, r), out.Flush(), f.Close()); err == nil {
-		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, at: time.Now()})
+		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, reserved: m.Size, at: time.Now()})
 	}
 	if err != nil {
 		_ = os.Remove(f.Name())
@@ -213,7 +216,7 @@ func (v *saveDir) add(s *saved) {
 	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
 	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
 		v.used -= s.size
-		v.room.Release(s.size)
+		v.room.Release(s.reserved)
 		return
 	}
 	var loser *saved
@@ -258,7 +261,7 @@ func (v *saveDir) remove(s *saved) {
 		delete(v.jobs, s.job)
 	}
 	v.used -= s.size
-	v.room.Release(s.size)
+	v.room.Release(s.reserved)
 }
 
 func (v *saveDir) versions(j job) (versions []Version) {
