@@ -107,7 +107,7 @@ func (s *service) hand(ctx context.Context, toPeers, toStores *liveness.Client, 
 	if err == nil {
 		return nil
 	}
-	if s.role == api.Role_ROLE_CACHE && s.draining() && s.copyTo(ctx, toPeers, s.peers(), copies, sh, v) == nil {
+	if s.role == api.Role_ROLE_CACHE && s.draining() && s.copyTo(ctx, toPeers, s.peers(), 1, copies, sh, v) == nil {
 		sh.markHanded(v)
 		return nil
 	}
@@ -142,20 +142,24 @@ func forEach(all []saved, send func(saved) error) error {
 	return sending.Wait()
 }
 
-// handToStores makes one copy. The server with the other does the same.
+// handToStores has two stores hold v. One is enough while a peer answers for another copy, which a draining cache cannot count on.
 func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh shelf, v saved) error {
 	stores := slices.DeleteFunc(s.node.Directory().Servers(api.Role_ROLE_STORE, ""), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
-	err := s.copyTo(ctx, client, stores, copies, sh, v)
+	least := 1
+	if s.role == api.Role_ROLE_CACHE && s.draining() {
+		least = copies
+	}
+	err := s.copyTo(ctx, client, stores, least, copies, sh, v)
 	if err == nil {
 		sh.markHanded(v)
 	}
 	return err
 }
 
-// copyTo gives v to one of the servers, unless enough of them have it. It fails only if none then has it.
+// copyTo gives v to the servers until enough of them have it. It fails if none then has it, or fewer than least while another might yet.
 // A save that is damaged or gone has nothing left to lose.
-func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers []*api.Node, enough int, sh shelf, v saved) error {
-	patience, holders, failures := liveness.Patience(s.node.Directory().Lease()), 0, []error{errors.New("no server took it")}
+func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers []*api.Node, least, enough int, sh shelf, v saved) error {
+	patience, holders, failures := liveness.Patience(s.node.Directory().Lease()), 0, []error(nil)
 	var lacking []liveness.Request
 	for _, n := range client.Prefer(rank(sh.filedUnder(&api.AttemptID{Task: v.task, Job: v.job.job, Piece: v.piece}), servers), patience) {
 		req := liveness.Request{Method: http.MethodGet, Address: n.GetAddress(), Name: n.GetName(), Path: sh.handedPath(v), Token: s.node.Token(auth.Data)}
@@ -171,17 +175,30 @@ func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers [
 			return nil
 		}
 	}
+	able := len(servers)
 	for _, req := range lacking {
-		err := sh.upload(ctx, client, req, v, patience)
-		if err == nil || errors.Is(err, fs.ErrNotExist) || liveness.Status(err) == http.StatusUnprocessableEntity {
+		switch err := sh.upload(ctx, client, req, v, patience); {
+		case err == nil:
+			holders++
+		case errors.Is(err, fs.ErrNotExist) || liveness.Status(err) == http.StatusUnprocessableEntity:
+			return nil
+		default:
+			if liveness.Status(err) == http.StatusRequestEntityTooLarge {
+				able--
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", req.Name, err))
+		}
+		if holders == enough {
 			return nil
 		}
-		failures = append(failures, fmt.Errorf("%s: %w", req.Name, err))
 	}
-	if holders > 0 {
-		return nil
+	switch {
+	case holders == 0:
+		return errors.Join(errors.New("no server took it"), errors.Join(failures...))
+	case holders < min(least, able):
+		return errors.Join(errors.New("no second server took it"), errors.Join(failures...))
 	}
-	return errors.Join(failures...)
+	return nil
 }
 
 func (sh shelf) upload(ctx context.Context, client *liveness.Client, req liveness.Request, v saved, patience time.Duration) error {

@@ -132,7 +132,7 @@ func (s *service) copyAgain(ctx context.Context, toPeers, toStores *liveness.Cli
 	for _, sh := range s.shelves() {
 		doubted := slices.DeleteFunc(sh.unhandedSaves(), func(v saved) bool { return v.at.After(before) })
 		err = errors.Join(err, forEach(doubted, func(v saved) error {
-			err := s.copyTo(ctx, toPeers, peers, 1, sh, v)
+			err := s.copyTo(ctx, toPeers, peers, 1, 1, sh, v)
 			if err != nil && s.role == api.Role_ROLE_CACHE {
 				err = s.handToStores(ctx, toStores, sh, v)
 			}
