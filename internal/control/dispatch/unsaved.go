@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
@@ -51,7 +52,7 @@ func (s *Service) Unsaved(tasks []uint64) (attempts, job uint32) {
 // hearUnsaved follows a change in whether a's saves are kept. was is what its pilot had said before, if this leader has heard it.
 //
 // A job whose save is too large for any server has become one that cannot save. If such a job is kept to steady machines,
-// it leaves at once, while that costs only what it has done since its last save.
+// it leaves at once, while that costs only what it has done since its last save. If it comes back, it stays.
 func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
 	why := a.usage.GetUnsaved()
 	if why == "" {
@@ -66,7 +67,7 @@ func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
 		return
 	}
 	j := r.job(a.wholeJob())
-	if j == nil {
+	if j == nil || leftUnsaved(j.Piece(a.id.Piece, a.end)) {
 		return
 	}
 	u := a.unit(j)
@@ -78,4 +79,12 @@ func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
 			Reason: "its saves are too large to keep, so it moves to a machine that is never reclaimed",
 		}})
 	}
+}
+
+// leftUnsaved reports whether an attempt at p has been stopped while its saves were too large.
+func leftUnsaved(p *queue.Piece) bool {
+	return slices.ContainsFunc(p.Earlier, func(run *queue.Run) bool {
+		a := run.GetAttempt()
+		return a.GetOutcome() == api.Outcome_OUTCOME_STOPPED && strings.Contains(a.GetUsage().GetUnsaved(), checkpoint.ErrTooLarge.Error())
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/checkpoint"
 )
 
 func TestAJobThatWentOnUnsavedCountsAsOneThatCannotSave(t *testing.T) {
@@ -37,6 +38,20 @@ func TestASaveThatOldPilotsCannotReadKeepsItsJobOffThem(t *testing.T) {
 		j.Task = &queue.View{Info: info}
 		if tags := unit(1, j.Piece(0, 1)).Needs.Tags; slices.Contains(tags, api.SafeguardsTag) != newFormat {
 			t.Errorf("with the new format %t it needs %q", newFormat, tags)
+		}
+	}
+}
+
+func TestAJobIsMovedForItsLargeSavesOnlyOnce(t *testing.T) {
+	large := checkpoint.ErrTooLarge.Error()
+	for _, c := range []struct {
+		outcome api.Outcome
+		unsaved string
+		moved   bool
+	}{{api.Outcome_OUTCOME_STOPPED, large, true}, {api.Outcome_OUTCOME_STOPPED, "", false}, {api.Outcome_OUTCOME_LOST, large, false}} {
+		earlier := &queue.Run{Attempt: &api.Attempt{Outcome: c.outcome, Usage: &api.Usage{Unsaved: c.unsaved}}}
+		if leftUnsaved(&queue.Piece{Earlier: []*queue.Run{earlier, {}}}) != c.moved {
+			t.Errorf("wrong about %+v", c)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	case !j.Saves:
 		return min(m.lifeWorthRisking(j), firstChoice)
 	case unsaved > SaveLeases*m.Config.Lease && m.Now-j.Entered < m.Config.Lease && // in case the idle cores are of no use to it
-		slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool { return mayRunSteady(j, sh) && sh.Region.SteadyFree >= j.Need.Cores }):
+		slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool { return m.mayRunSteady(j, sh) && sh.Region.SteadyFree >= j.Need.Cores }):
 		return firstChoice
 	}
 	return 0
@@ -44,8 +44,9 @@ func (m *Matcher) risksTooMuch(j *state.Job) bool {
 	return unsavedTime(j) >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
 }
 
-// Confines reports whether j would be kept to steady machines, of which one is known to fit it.
+// Confines reports whether j would be kept to steady machines, of which one is known to fit it. j cannot save, and is not waiting yet.
 func (m *Matcher) Confines(j *state.Job) bool {
+	m.guessTime(j)
 	return m.risksTooMuch(j) && m.FitsSteady(j, nil) && !m.SteadyOnesFailed(j)
 }
 
@@ -77,11 +78,11 @@ func (m *Matcher) awaitsPilots(j *state.Job) bool {
 	return j.Task.Submitted < 0 && m.Now < m.Config.Lease
 }
 
-// mayRunSteady reports whether a shape's machines are never reclaimed, and are where j's inputs are or may be the first to arrive.
-func mayRunSteady(j *state.Job, sh *state.Shape) bool {
+// mayRunSteady reports whether a shape's machines are never reclaimed, have time left for j, and are where j's inputs are or may be the first to arrive.
+func (m *Matcher) mayRunSteady(j *state.Job, sh *state.Shape) bool {
 	r := sh.Region
 	near := j.Spots[r.Index].Lack == 0 || j.Streamed == r || j.Home == nil
-	return sh.Site == nil && sh.Pilots > 0 && near && sh.HasRoom(j) && !j.Spots[r.Index].Avoided
+	return sh.Site == nil && sh.Pilots > 0 && near && sh.HasRoom(j) && sh.HasTime(j, m.Now) && !j.Spots[r.Index].Avoided
 }
 
 // lifeWorthRisking is how long machines must last on average for j, which cannot save, to risk one rather than wait for a steady one.
@@ -91,7 +92,7 @@ func mayRunSteady(j *state.Job, sh *state.Shape) bool {
 func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 	length, wait := float64(j.Length), state.Never
 	for _, sh := range j.Class.Shapes {
-		if r := sh.Region; mayRunSteady(j, sh) {
+		if r := sh.Region; m.mayRunSteady(j, sh) {
 			// It may be the last of those that find no free core there.
 			queue := max(r.Unsaved-float64(r.SteadyFree)*length, 0)
 			wait = min(wait, queue/float64(r.Steady))

@@ -40,6 +40,11 @@ func (l *limits) HasRoom(j *Job) bool {
 	return j.Need.Memory <= l.Memory && j.Need.MachineDisk <= l.Disk
 }
 
+// HasTime reports whether l's deadline leaves the time that j needs.
+func (l *limits) HasTime(j *Job, now float64) bool {
+	return j.Need.Time == 0 || j.Need.Time <= l.Deadline-now
+}
+
 // LimitsOf returns those of one machine.
 func LimitsOf(m spec.Machine) limits { return limits{m.Memory, m.Disk, cmp.Or(m.Deadline, Never)} }
 
@@ -211,7 +216,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
 		in := sh.Region
 		switch {
-		case sh.Site != nil, r != nil && in != r, !sh.HasRoom(j), j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
+		case sh.Site != nil, r != nil && in != r, !sh.HasRoom(j), !sh.HasTime(j, s.Now):
 			return false
 		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
 			return false
@@ -229,7 +234,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 
 func (c *reach) fits(j *Job, r *Region, now float64) bool {
 	most := &c.most[r.Index]
-	return !j.Spots[r.Index].Avoided && most.HasRoom(j) && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
+	return !j.Spots[r.Index].Avoided && most.HasRoom(j) && most.HasTime(j, now)
 }
 
 // free counts so many more of the shape's cores as running nothing.
