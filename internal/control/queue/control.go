@@ -181,6 +181,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 			if !c.GetLasting() {
 				s.DeleteAll(controlKeys(id))
 			}
+			if c.GetLeavesMark() {
+				s.Put(controlKeys(id), &Keyed{Total: jobs})
+			}
 			if c.GetRecorded() {
 				catalog.MarkDeleted(&s.Txn, &catalog.Tombstoned{Objects: api.TaskObjects(id), Source: c.GetTask()})
 			}

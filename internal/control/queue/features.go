@@ -53,7 +53,7 @@ func (c *Command) past04() bool {
 func (c *Command) past05() bool {
 	return c.hasStay() || slices.ContainsFunc(cmp.Or(c.GetBatch(), c.GetPieceBatch()).GetOps(), (*Op).GetRegained) ||
 		c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
-		c.GetControl().GetLasting() || c.GetSweep().GetTimesHolds() || c.GetSubmit().GetSeal().GetKeepsJobHolds() ||
+		c.GetControl().GetLasting() || c.GetControl().GetLeavesMark() || c.GetSweep().GetTimesHolds() || c.GetSubmit().GetSeal().GetKeepsJobHolds() ||
 		len(c.GetSubmit().GetInfo().GetIntent()) > 0 || c.GetSubmit().GetInfo().GetStrictPlan() ||
 		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0
 }

@@ -2350,6 +2350,7 @@ type Control struct {
 	Recorded      bool                   `protobuf:"varint,40,opt,name=recorded,proto3" json:"recorded,omitempty"`                             // its key is kept even if it changes nothing, and a removal of jobs is counted
 	SettlesRules  bool                   `protobuf:"varint,80,opt,name=settles_rules,json=settlesRules,proto3" json:"settles_rules,omitempty"` // a release of a task that is held with UnknownRules gives it today's rules
 	Lasting       bool                   `protobuf:"varint,81,opt,name=lasting,proto3" json:"lasting,omitempty"`                               // a hold outlasts a job's wait and the grid's own holds, until a release; a removal keeps the keys of earlier actions
+	LeavesMark    bool                   `protobuf:"varint,82,opt,name=leaves_mark,json=leavesMark,proto3" json:"leaves_mark,omitempty"`       // a removal notes that the task and its retries once existed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2436,6 +2437,13 @@ func (x *Control) GetSettlesRules() bool {
 func (x *Control) GetLasting() bool {
 	if x != nil {
 		return x.Lasting
+	}
+	return false
+}
+
+func (x *Control) GetLeavesMark() bool {
+	if x != nil {
+		return x.LeavesMark
 	}
 	return false
 }
@@ -4118,7 +4126,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xd2\x02\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xf3\x02\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4127,7 +4135,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1a\n" +
 	"\brecorded\x18( \x01(\bR\brecorded\x12#\n" +
 	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\x12\x18\n" +
-	"\alasting\x18Q \x01(\bR\alasting\"k\n" +
+	"\alasting\x18Q \x01(\bR\alasting\x12\x1f\n" +
+	"\vleaves_mark\x18R \x01(\bR\n" +
+	"leavesMark\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +

@@ -33,6 +33,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
 	c.Lasting = action != queue.Control_ACTION_CANCEL && svc.Known(queue.Safeguards)
+	c.LeavesMark = action == queue.Control_ACTION_REMOVE && c.GetLasting()
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE && c.GetLasting()
 	if action == queue.Control_ACTION_REMOVE {
 		unlock, err := svc.outputs.lock(ctx, req.GetTask())
