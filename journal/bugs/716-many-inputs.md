@@ -12,4 +12,11 @@
 
 **Cost.** Further small tasks of that user wait outside the window.
 
-**Still open.** Running jobs' inputs must stay pinned, and no way round that has been tried. The script in `known-issues` last measured 565 MiB, in one run. `GOGC=100` or `GOMEMLIMIT` trades the garbage for match latency.
+**Still open.** Running jobs' inputs must stay pinned. The script in `known-issues` first made its files as hard links, which a dataset takes as one file, so it ran one job, and its 565 MiB were the listing's. With 640,000 real files, one run each, the leader's peak in MiB was:
+
+| | `dataset add` | The 64 jobs, after a restart |
+|---|---|---|
+| As it is | 1,327 | 977 |
+| With no extra room for garbage (`GOGC=100`) | 799 | 586 |
+
+So giving up that room, which costs match latency, does not reach the script's 400 MiB. A profile of the listing shows 310 MB live, half of it one map of stamps for each file. Smaller records for listings and for pins have not been tried.
