@@ -64,7 +64,7 @@ func (c *Core) seated(env *Envelope) bool {
 	if seat == "" || seat == env.Address {
 		return true
 	}
-	claims := env.GetProbe().GetClaim() || !env.Seated && (env.GetRaft() != nil || env.GetProbe() != nil) // release 0.5 knows no claims
+	claims := env.GetProbe().GetClaim() || !env.Seated && env.GetRaft() != nil
 	if !claims || c.callers[seat].name == env.Name || env.From == c.id() {
 		return false
 	}
