@@ -130,10 +130,10 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		why = "the task has no --entries"
 	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last":
 		why = "it has no meaning there"
-	case b.Formula.Of(known) != "":
-		why = "{" + b.Formula.Of(known) + "} takes no format or expression, so work that out in the program or a shell"
 	case near != "":
 		why = "it may be a misspelling of {" + near + "}"
+	case b.Formula.Of(known) != "":
+		why = "{" + b.Formula.Of(known) + "} takes no format or expression, so work that out in the program or a shell"
 	case b.Bare:
 		why = "there is no such label; see --each"
 	default:

@@ -62,18 +62,24 @@ func formulaOf(inside string, in setting) Formula {
 	return f
 }
 
-// Of returns the known name that the formula works on, or "".
+// Of returns the known name that the formula works on, or has a slip for, or "".
 // In code and in titles, other words show that it is no formula, as in #it{Z + jet}.
 func (f Formula) Of(known []string) string {
 	isKnown := func(name string) bool { return slices.Contains(known, name) }
 	counts := func(name string) bool { return slices.Contains(known, name) && (name == "job" || name == "slice") }
+	names := slices.Clone(f.names)
+	for i, name := range names {
+		if near := Resembled(name, known); counts(near) || near != "" && !f.title && !f.tex { // N_{jets+1} is no slip for a label jet
+			names[i] = near
+		}
+	}
 	if f.tex && f.sum { // labels are the words of titles too, as in #sigma_{0-jet}
 		isKnown = counts
 	}
 	if isKnown(f.lead) {
 		return f.lead
 	}
-	if slices.ContainsFunc(f.names, func(name string) bool { return !isKnown(name) }) {
+	if slices.ContainsFunc(names, func(name string) bool { return !isKnown(name) }) {
 		switch {
 		case f.code || f.tex:
 			return ""
@@ -81,8 +87,8 @@ func (f Formula) Of(known []string) string {
 			isKnown = counts
 		}
 	}
-	if i := slices.IndexFunc(f.names, isKnown); i >= 0 {
-		return f.names[i]
+	if i := slices.IndexFunc(names, isKnown); i >= 0 {
+		return names[i]
 	}
 	return ""
 }
