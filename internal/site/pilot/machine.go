@@ -48,6 +48,7 @@ func (p *Pilot) inspect() error {
 	for repo := range p.cvmfs {
 		tags = append(tags, api.CVMFSTag+repo)
 	}
+	wantsImages := cfg.Apptainer != "" || slices.Contains(cfg.Tags, api.ApptainerTag)
 	if cfg.Apptainer, err = findApptainer(cfg.Apptainer, cfg.Mounts); err != nil {
 		return err
 	}
@@ -56,11 +57,15 @@ func (p *Pilot) inspect() error {
 	} else {
 		tags = append(tags, api.SoftwareTag)
 	}
+	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer), cfg.Elsewhere...); err != nil {
+		if wantsImages || p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, ""), cfg.Elsewhere...) != nil {
+			return err
+		}
+		p.log.Warn("jobs with --image will go elsewhere", "apptainer", cfg.Apptainer, "why", err)
+		cfg.Apptainer = ""
+	}
 	if cfg.Apptainer != "" {
 		tags = append(tags, api.ApptainerTag)
-	}
-	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer), cfg.Elsewhere...); err != nil {
-		return err
 	}
 	slices.Sort(tags)
 	host, err := os.Hostname()
