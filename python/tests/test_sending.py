@@ -326,6 +326,7 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
         "from numpy.random import normal as fn",
         "import numpy as np\nRNG = np.random.default_rng()\nfn = lambda: RNG.normal()",
         "import numpy as np\nfn = np.random.RandomState().normal",
+        "import numpy as np\nfn = np.random.default_rng().normal\nfn()",
         pytest.param(
             "import random\nfn = random.Random().random",
             marks=pytest.mark.xfail(reason="a random.Random does not record whether it was given a seed"),
@@ -335,6 +336,13 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
 def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
     at_home(tmp_path, script + SEND)
     assert float(python(tmp_path, RUN)) != float(python(tmp_path, RUN))
+
+
+@pytest.mark.parametrize("bits", ["PCG64", "PCG64DXSM", "Philox"])
+def test_a_generator_whose_state_was_set_keeps_it(tmp_path, bits):
+    script = f"import numpy as np\nfn = np.random.Generator(np.random.{bits}(1).jumped()).random"
+    expected = at_home(tmp_path, script + SEND + "print(fn())")
+    assert float(python(tmp_path, RUN)) == float(expected)
 
 
 def test_an_import_leaves_the_job_in_its_folder(tmp_path):
@@ -364,12 +372,32 @@ BY_FOLDER = {
 }
 
 
+@pytest.mark.xfail(reason="a path that an import made may be a label or a file, so using it fails")
 def test_paths_follow_a_module_that_was_sent(tmp_path):
+    expected = at_home(tmp_path, "from tables import fn" + SEND + "print(fn())")
+    for name in ("tables.py", "gain.txt"):
+        (tmp_path / name).write_text(FILES[name])
+    assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
+
+
+@pytest.mark.xfail(reason="a path that an import made may be a label or a file, so using it fails")
+def test_paths_follow_a_file_that_was_sent(tmp_path):
+    module = (
+        "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = f'#include <{TABLE}>'\nDeclare = len\nDeclare(CODE)\n"
+    )
+    at_home(
+        tmp_path, f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()" + SEND
+    )
+    (tmp_path / "gain.txt").write_text("7")
+    assert python(tmp_path, RUN) == "7\n"
+
+
+def test_paths_follow_a_sent_module_that_the_function_imports(tmp_path):
     assert with_files(tmp_path, LATE.format("tables"), TABLES, TABLES) == ("(True, '7', '7')\n",) * 2
 
 
 @pytest.mark.parametrize("sent", [["gain.txt"], ["gain.txt", "mine.py"]])
-def test_paths_follow_a_file_that_was_sent(tmp_path, sent):
+def test_paths_follow_a_sent_file_whose_module_the_function_imports(tmp_path, sent):
     assert with_files(tmp_path, LATE.format("mine"), BY_FOLDER, sent) == ("7\n", "7\n")
 
 
@@ -395,6 +423,55 @@ def test_a_label_stays_though_it_is_the_path_of_a_sent_file(tmp_path):
     script = "import mine, os\nSAMPLE = os.path.abspath('gain.txt')\nfn = lambda: {SAMPLE: mine.one()}"
     expected, got = with_files(tmp_path, script, files, files)
     assert got == expected
+
+
+KEEPS = {
+    "mine.py": "import os, pathlib\nKEPT = {}\n"
+    "def beside(name): return pathlib.Path(__file__).absolute().parent / name\n"
+    "def read(path): return KEPT.setdefault(path, open(path).read())\n",
+    "gain.txt": "7",
+}
+
+
+@pytest.mark.parametrize("path", ["mine.beside('gain.txt')", "str(mine.beside('gain.txt'))", "mine.beside('')"])
+@pytest.mark.parametrize("start", ["import mine; ", ""])
+def test_a_path_that_a_module_made_after_its_import_fails_by_name(tmp_path, path, start):
+    script = f"import mine, os\nmine.PATH = {path}\ndef fn(): {start}return os.path.exists(mine.PATH)"
+    assert "RuntimeError: a module holds the path" in with_files(tmp_path, script, KEEPS, KEEPS)[1]
+
+
+@pytest.mark.parametrize("kind", ["str", "pathlib.Path"])
+def test_a_path_that_a_module_made_after_its_import_is_still_a_key(tmp_path, kind):
+    script = f"import mine, pathlib\nmine.read(KEY := {kind}(mine.beside('gain.txt')))\n"
+    script += f"def fn(): import mine; return mine.KEPT.get(KEY), mine.read({kind}(mine.beside('gain.txt')))"
+    assert with_files(tmp_path, script, KEEPS, KEEPS) == ("('7', '7')\n",) * 2
+
+
+@pytest.mark.parametrize(
+    "module",
+    [
+        "class Cuts:\n    def code(self): return str(config.PT)\nhelper.Declare(Cuts().code())",
+        "class Cuts:\n    def __init__(self): self.pt = config.PT\nhelper.Declare(str(Cuts().pt))",
+        "helper.Declare('%(PT)s' % vars(config))",
+        "helper.Declare('%(PT)s' % config.__dict__)",
+        "cpp = helper.Declare\ncpp(str(config.PT))",
+        "from helper import declare as cpp\ncpp(str(config.PT))",
+    ],
+)
+@pytest.mark.parametrize(("pt", "printed"), [(10, "done\n"), (50, "config.PT goes into C++")])
+def test_a_setting_that_goes_into_cpp_indirectly_is_compared(tmp_path, module, pt, printed):
+    files = {
+        "config.py": "PT = 10\n",
+        "helper.py": "Declare = len\ndef declare(code): Declare(code)\n",
+        "mine.py": f"import config, helper\n{module}\ndef fn(): return 'done'\n",
+    }
+    script = f"import config\nconfig.PT = {pt}\nfrom mine import fn"
+    assert printed in with_files(tmp_path, script, files, ["config.py"])[1]
+
+
+def test_a_generator_whose_state_may_be_set_or_drawn_is_refused(tmp_path):
+    script = "import numpy as np\nfn = np.random.Generator(np.random.MT19937(1).jumped()).random"
+    assert "either drawn from or given a state" in at_home(tmp_path, script + SEND)
 
 
 def test_a_job_stays_where_an_import_took_the_caller(tmp_path):

@@ -43,6 +43,22 @@ def _imported(tree: ast.Module) -> dict[str, str]:
     return {alias.asname or alias.name.partition(".")[0]: alias.name for alias in aliases}
 
 
+def _aliases(nodes: Iterable[ast.AST]) -> Iterator[tuple[str, str]]:
+    """Yield the other names that imports and assignments give, each with the word that it stands for."""
+    for node in nodes:
+        if isinstance(node, ast.ImportFrom):
+            yield from ((alias.asname, alias.name) for alias in node.names if alias.asname)
+        elif isinstance(node, ast.Assign) and isinstance(value := node.value, ast.Name | ast.Attribute):
+            yield from ((name, value.id if isinstance(value, ast.Name) else value.attr) for name in _stored(node))
+
+
+def _whole(node: ast.AST) -> ast.expr | None:
+    """Return the x of vars(x) or x.__dict__."""
+    if isinstance(node, ast.Call) and getattr(node.func, "id", "") == "vars" and node.args:
+        return node.args[0]
+    return node.value if isinstance(node, ast.Attribute) and node.attr == "__dict__" else None
+
+
 def _functions(tree: ast.Module) -> Iterator[tuple[str, _Function]]:
     """Yield each function with the word that calls it, which for a constructor is its class's name too."""
     for node in ast.walk(tree):
@@ -62,6 +78,8 @@ class Effects:
         self._compilers = set(_COMPILERS)
         calls = [(name, _words(node)) for _, name, node in self._functions]
         calls += [(n.name, _words(base)) for n in self._classes for base in n.bases]
+        self._aliases = list(_aliases(self._nodes()))
+        calls += [(alias, {word}) for alias, word in self._aliases]
         while more := {name for name, words in calls if words & self._compilers} - self._compilers:
             self._compilers |= more
         self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
@@ -92,10 +110,11 @@ class Effects:
         waiting = [
             (home, name, node)
             for home, name, node in self._functions
-            if name in self._compilers or node in self._trees[home].body
+            if name in self._compilers or name not in _CONSTRUCTORS
         ]
         for _, part in found:  # it grows
             words = _words(part)
+            words |= {word for alias, word in self._aliases if alias in words}
             words |= {w for n in self._classes if n.name in words for base in n.bases for w in _words(base)}
             for home, name, node in [function for function in waiting if function[1] in words]:
                 waiting.remove((home, name, node))
@@ -125,14 +144,20 @@ class Effects:
         """Return the names that may go into C++ at import, and that another import may give other values."""
         found: set[tuple[str, str, str]] = set()
         renamed = [n for n in self._nodes() if isinstance(n, ast.alias) and n.asname]
+
+        def named(node: ast.expr) -> list[str]:
+            homes = _words(node)
+            homes |= {n.name.rpartition(".")[2] for n in renamed if n.asname in homes}
+            return [name for name in self._trees if name.rpartition(".")[2] in homes]
+
         for importer, module, part in self._compiled:
             for node in ast.walk(part):
                 if isinstance(node, ast.Name) and isinstance(node.ctx, ast.Load):
                     found.add((importer, module, node.id))
+                elif whole := _whole(node):
+                    found |= {(importer, name, key) for name in named(whole) for key in _stored(self._trees[name])}
                 elif isinstance(node, ast.Attribute):  # as in settings.PT
-                    homes = _words(node.value)
-                    homes |= {n.name.rpartition(".")[2] for n in renamed if n.asname in homes}
-                    found |= {(importer, name, node.attr) for name in self._trees if name.rpartition(".")[2] in homes}
+                    found |= {(importer, name, node.attr) for name in named(node.value)}
         # Another module's constant may have been changed before the import that reads it.
         fixed = {importer: self._fixed(importer) for importer in {importer for importer, _, _ in found}}
         return sorted(

@@ -32,6 +32,8 @@ def instance(value: object, own: Container[str]) -> Any:
     written = {name for c in kind.__mro__ if c.__module__ in own for name in vars(c)}
     if written.isdisjoint({"__getnewargs__", "__getnewargs_ex__"}):
         return (_instance, (base, *reduced[1]), *reduced[2:]) if reduced[0].__name__ == "__newobj__" else None
+    if hasattr(kind.__new__, "cache_info"):  # the job's cache starts empty, and must learn of the object
+        return None
     if base in (object, dict, list, set) and "__getstate__" not in written:  # the state is all that it has
         return _instance, (base, kind), *reduced[2:]
     return None
@@ -46,6 +48,20 @@ def _fresh_generator(kind: type, bits: type) -> object:
     return kind(bits())
 
 
+def _is_from_its_seed(bits: Any) -> bool:
+    """Tell whether a bit generator's state comes from the seed that it records. One that was set does not."""
+    state, first = bits.state["state"], type(bits)(bits._seed_seq).state["state"]
+    same = {key: sys.modules["numpy"].array_equal(state[key], first[key]) for key in state}
+    if stream := {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}.get(type(bits).__name__):  # no draw changes it
+        return bool(same[stream])
+    if not all(same.values()):
+        raise pickle.PicklingError(
+            f"numpy's {type(bits).__name__} generator has no seed, and was either drawn from or given a state: "
+            "give it a seed, or make it inside the function"
+        )
+    return True
+
+
 def generator(value: Any) -> Any:
     """Give each job numbers of its own from a library's generator, and from one that numpy seeded by itself."""
     kind = type(value)
@@ -54,7 +70,8 @@ def generator(value: Any) -> Any:
             return _shared_generator, (name,)
     if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
         entropy = getattr(value._bit_generator._seed_seq, "entropy", None)
-        if type(entropy) is int and 96 < entropy.bit_length() <= 128:  # numpy takes 128 bits from the system
+        is_systems = type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
+        if is_systems and _is_from_its_seed(value._bit_generator):
             return _fresh_generator, (kind, type(value._bit_generator))
     return None
 

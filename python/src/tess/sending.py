@@ -55,11 +55,31 @@ class Absent:
 
     __getattr__ = __setattr__ = __call__ = __bool__ = __len__ = __iter__ = __contains__ = __getitem__ = _fail
     __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = __reduce_ex__ = _fail
+    __fspath__ = _fail
 
     def __getattribute__(self, name: str) -> Any:
         if name == "__class__":  # which isinstance asks for
             return self.__dict__["_kind"] or self._fail()
         return super().__getattribute__(name)
+
+
+class _Label(Absent):
+    """A caller's path that leads nowhere in the job. It can be compared and be a key, but not be opened."""
+
+    def __init__(self, reason: str, value: object) -> None:
+        super().__init__(reason)
+        self.__dict__["_value"] = value
+
+    def __eq__(self, other: object) -> Any:  # type: ignore[override]
+        return self.__dict__["_value"] == other
+
+    def __ne__(self, other: object) -> Any:  # type: ignore[override]
+        return self.__dict__["_value"] != other
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return hash(self.__dict__["_value"])
+
+    __add__ = __radd__ = __truediv__ = __mod__ = __lt__ = __gt__ = __repr__ = Absent._fail
 
 
 def _absent(reason: str, kind: type | None = None) -> object:
@@ -86,6 +106,8 @@ def _cached(function: Any, parameters: dict[str, Any]) -> object:
 
 
 def _path(kind: type, text: object) -> object:
+    if type(text) is _Label:
+        return _Label(text.__dict__["_reason"], kind(text.__dict__["_value"]))
     return text if issubclass(type(text), Absent) else kind(text)
 
 
@@ -430,8 +452,21 @@ class _Unpickler(pickle.Unpickler):
         """The job's paths, by the caller's."""
         self.follows = False
         """Whether what is being loaded gets the job's."""
+        self.folders: Folders | None = None
+        """Set while the globals of own modules are being loaded."""
         self.withheld: dict[int, tuple[str, object]] = {}
         """The caller's paths, by the ids of what stands for them."""
+
+    def _text(self, text: str) -> object:
+        if text in self.moved:
+            return self._moved(text)
+        if self.folders and (copy := self.folders.copy_of(text)):
+            return _Label(
+                f"a module holds the path {text}, made after its import, and the job has that file at {copy}: "
+                "build the path from __file__ where it is used, and do not keep it",
+                text,
+            )
+        return text
 
     def _moved(self, text: str) -> object:
         if self.follows:
@@ -445,7 +480,7 @@ class _Unpickler(pickle.Unpickler):
 
     def persistent_load(self, written: Any) -> object:
         if type(written) is not list:
-            return self._moved(written) if type(written) is str and written in self.moved else written
+            return self._text(written) if type(written) is str else written
         serial, *made = written
         if made:
             self._sets[serial] = made[0](made[1])
@@ -536,13 +571,13 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     contents: list[tuple[Any, Any]] = []
     for _ in range(count):
         name, key = unpickler.load()
-        unpickler.follows = name in late
+        unpickler.follows, unpickler.folders = name in late, folders if name in imported else None
         if type(item := unpickler.load()) is _Unsendable:
             item = item.absent(made.get((name, key)))
         vars(sys.modules[name])[key] = sent[name, key] = item
         if type(item) in (list, dict, set):
             contents.append((item, item.copy()))
-    unpickler.follows = False
+    unpickler.follows, unpickler.folders = False, None
     (value, behaviors), subclasses = unpickler.load()
     for item, content in contents:  # an object may have registered itself again as it was made
         if len(item) != len(content):

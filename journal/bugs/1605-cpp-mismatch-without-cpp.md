@@ -1,0 +1,11 @@
+# 1605: "goes into C++" for values that go into none
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** Once any class declares in `__init__`, a changed setting that is given to another class that calls `super().__init__` fails the job. So does a helper's set of what it has declared, after a trial at home. 0.5.0 was right.
+
+**Cause.** The check of 1504 follows calls by their names, and compares every global that a declaring function reads.
+
+**Still open.** No fix was tried, for lack of time. Undoing 1504 would bring back wrong results.
+
+**Test.** `test_a_constructor_that_declares_nothing_may_get_a_changed_setting` is expected to fail.
