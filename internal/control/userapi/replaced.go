@@ -45,10 +45,12 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		if files, err = svc.pick(ctx, files, doubtful); err != nil {
 			return err
 		}
-		if err := svc.findCopies(ctx, l.files); err != nil {
+		unheard, err := svc.findCopies(ctx, l.files)
+		if err != nil {
 			return err
 		}
 		fresh, err := svc.uncompared(ctx, l.files, claimant)
+		fresh = slices.DeleteFunc(fresh, func(f *api.File) bool { return unheard[f] }) // with a hash, no read would compare the missing copy
 		svc.fetchHashes(ctx, append(files, fresh...))
 		return err
 	}
@@ -63,7 +65,8 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 }
 
 // findCopies gives stamps to a list's files that no origin has been seen with, so that the first read knows whose copies to wait for.
-func (svc *Service) findCopies(ctx context.Context, files []*api.File) error {
+// It returns those for which some origin has not answered.
+func (svc *Service) findCopies(ctx context.Context, files []*api.File) (unheard map[*api.File]bool, _ error) {
 	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
 	files, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
 		if f.Adler32 != nil || len(f.GetStamps()) > 0 || len(holders(origins, f)) < 2 {
@@ -71,8 +74,14 @@ func (svc *Service) findCopies(ctx context.Context, files []*api.File) error {
 		}
 		return catalog.Unseen(r, f)
 	})
-	svc.askStamps(ctx, files)
-	return err
+	answers := svc.askStamps(ctx, files)
+	unheard = map[*api.File]bool{}
+	for _, f := range files {
+		unheard[f] = slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
+			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], false, true)
+		})
+	}
+	return unheard, err
 }
 
 // uncompared returns the files whose first read would need several origins, if they are few enough to compare now, while those are up.

@@ -144,6 +144,26 @@ func TestTheCopiesOfAListsFilesHaveTheirSay(t *testing.T) {
 	g.awaitsCopy(rotten, "rotten")
 }
 
+func TestAListsFileGetsNoHashWhileAnOriginIsSilent(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b, c := g.addMirror(), g.TempDir()
+	for _, dir := range []string{g.Archive, b.dir, c} {
+		g.Write(dir, "heard", []byte("good"))
+		g.Write(dir, "rotten", []byte("goof"))
+	}
+	g.Write(c, "rotten", []byte("good"))
+	g.Write(g.Work, "heard", []byte("heard\t4\n"))
+	g.Write(g.Work, "rotten", []byte("rotten\t4\n"))
+	stop := g.addOrigin("c", c)
+	heard := g.add("--from", "heard")
+	stop()
+	rotten := g.add("--from", "rotten")
+	b.down.Store(true)
+	g.gives("good", heard, "heard")
+	g.awaitsCopy(rotten, "rotten")
+}
+
 func TestAListNamesEachFileOnce(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(*api.Settings) {})
