@@ -21,7 +21,6 @@ type Run struct {
 type Sizer struct {
 	least, last Run
 	start       time.Duration // what a run costs however few its entries; zero until two runs differ enough to tell
-	failed      int64         // entries that were passed over
 }
 
 // Observe takes note of a finished run.
@@ -56,18 +55,6 @@ func order(a, b Run) (few, many Run) {
 
 func (r Run) scaled(entries int64) time.Duration {
 	return time.Duration(float64(r.Took) * float64(entries) / float64(r.Entries))
-}
-
-// PassOver takes note that work goes on past a run that has failed.
-func (s *Sizer) PassOver(entries int64) { s.failed += entries }
-
-// Least returns how many entries a run should have at least, unless it is a file's first. While nothing has worked,
-// runs double as they fail, or a bad machine would go through a whole job in trial runs.
-func (s *Sizer) Least() int64 {
-	if s.last.Entries > 0 {
-		return 0
-	}
-	return min(s.failed, maxEntries)
 }
 
 // Want returns how many entries the next run should have, in a file of so many, to end within the interval.

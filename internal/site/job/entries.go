@@ -59,20 +59,8 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 		a.counted = counted{division, base}
 	}
 	var want int64
-	a.runner.sizers.use(a.b, func(s *entries.Sizer) {
-		want = s.Want(a.saveEvery(), a.counted.Entries)
-		if first, _ := a.counted.between(step, step); first > 0 {
-			want = max(want, s.Least())
-		}
-	})
+	a.runner.sizers.use(a.b, func(s *entries.Sizer) { want = s.Want(a.saveEvery(), a.counted.Entries) })
 	return base + a.counted.Reach(slice, limit-base, want), nil
-}
-
-// passOver notes that the attempt goes on past the steps from step up to end, which have failed.
-func (a *Attempt) passOver(step, end int) {
-	if first, last := a.counted.between(step, end); last > first {
-		a.runner.sizers.use(a.b, func(s *entries.Sizer) { s.PassOver(last - first) })
-	}
 }
 
 func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entries.Division, err error) {

@@ -28,7 +28,6 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
 		a.span.ranProgram(err == nil && !done.idle())
 		return done, err
 	}
-	a.passOver(step, done.End)
 	switch {
 	case len(a.state) == 0:
 		a.stdout.rewind(printed)
@@ -74,7 +73,6 @@ func (a *Attempt) failsUpTo(ctx context.Context, step int) int {
 		if ctx.Err() != nil || !stepsFault(err) {
 			break
 		}
-		a.passOver(step, done.End)
 		step = done.End
 	}
 	return step

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -42,34 +41,4 @@ func TestAMergeThatFailsOnTheLastTryIsTriedOnAnotherMachine(t *testing.T) {
 	o.ends(machineAtFault, "another machine")
 	j.whole.Confirmed.Steps = []*api.StepRange{{First: o.GetUsage().GetNextStep(), End: o.GetUsage().GetFailedEnd()}}
 	j.run(j.whole).ends(failed, "merge")
-}
-
-func TestAMachineOnWhichNothingWorksRunsFewRanges(t *testing.T) {
-	m := newMachine(t)
-	for name, confirmed := range map[string]*api.Confirmed{
-		"to find the row's end": {},
-		"to leave the row out":  {Steps: []*api.StepRange{{End: 2 * api.EntrySteps}}},
-	} {
-		m.runner.sizers = sizers{}
-		b := ranged(m, "echo ran >&2; exit 1")
-		b.MaySkip, b.Tries, b.Confirmed = 2*api.EntrySteps, lastTry, confirmed
-		o := m.run(b)
-		if runs := strings.Count("\n"+o.files["stderr"], "\nran"); runs == 0 || runs > 20 {
-			t.Errorf("it takes %d runs %s", runs, name)
-		}
-		if end := max(o.GetUsage().GetFailedEnd(), leftOutSteps(o.Report)); end != 2*api.EntrySteps {
-			t.Errorf("it gets to step %d %s", end, name)
-		}
-		b.Id.Job++
-		if runs := strings.Count("\n"+m.run(b).files["stderr"], "\nran"); runs > 8 {
-			t.Errorf("a later attempt takes %d runs %s", runs, name)
-		}
-	}
-}
-
-func TestTheFileAfterABadOneStartsWithATrialRange(t *testing.T) {
-	m := newMachine(t)
-	b := ranged(m, `[ ${1##*/} = b ] || exit 1`)
-	b.MaySkip, b.Tries, b.Program.SaveEveryS = 2*api.EntrySteps, lastTry, 1e6
-	m.run(b).gives(map[string]string{"out": "b 0 1\nb 1 100\n"})
 }
