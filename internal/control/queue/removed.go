@@ -38,6 +38,9 @@ func Ended(r pebble.Reader, jobs []*api.AttemptID) (ended []*api.AttemptID, err 
 }
 
 func (v *View) hasEnded(job uint32) (bool, error) {
+	if v.Info.GetUnplanned() { // one job stands for them all, as in a backup from before the task started
+		job = 0
+	}
 	state, err := v.State(job)
 	return state != Queued && state != Running && state != Held, err
 }

@@ -26,3 +26,15 @@ func TestATaskThatARestoreSkippedHasNotEndedAndARemovedOneHas(t *testing.T) {
 		}
 	}
 }
+
+func TestNoJobOfATaskThatHasYetToBePlannedHasEnded(t *testing.T) {
+	m := newMember(t)
+	source := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+	info := newInfo("ada", 1)
+	info.Unplanned, info.Awaits, info.Sources = true, []uint64{source.ID}, []uint64{source.ID}
+	r := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}}))
+	m.check(r.Err)
+	if ended, err := Ended(m.db, []*api.AttemptID{{Task: r.ID, Job: 1}}); err != nil || len(ended) > 0 {
+		t.Errorf("%v have ended: %v", ended, err)
+	}
+}
