@@ -76,10 +76,14 @@ trap 'trap "" USR1 TERM; echo >` + rename + `; echo before; mv ` + rename + ` ck
 			m.runWith(b, Options{Notice: notice}).ends(reclaimedOutcome, "reclaimed")
 			b.Resume, b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
 			o := m.run(b)
-			if o.files["stdout"] == "before\nafter\nafter\n" {
+			o.gives(map[string]string{"out": "\n"})
+			switch got, want := o.files["stdout"], "before\nafter\n"; got {
+			case want:
+			case want + "after\n":
 				t.Skip("expected failure: a line is repeated")
+			default:
+				t.Errorf("stdout is %q, want %q", got, want)
 			}
-			o.gives(map[string]string{"stdout": "before\nafter\n", "out": "\n"})
 		})
 	}
 }
