@@ -1,0 +1,11 @@
+# 1582: with XRootD's own checksums, one data server names the hash
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** Two origins served one cluster with `xrootd.chksum adler32`. Each file had a sound and a flipped copy. In two runs, 3 and 2 of 48 jobs committed flipped bytes. With one origin none did.
+
+**Cause.** The fix of [1462](1462-one-data-server-named-the-hash.md) compares the data servers at the add only if the archive tells no checksum (`origin/compare.go`), but each server sums its own copy.
+
+**Still open.** No fix was tried, for lack of time. To try: compare the data servers either way, as the first read does.
+
+**Test.** `known-issues/1582-cluster-with-checksums-rot.py`, which is expected to fail.

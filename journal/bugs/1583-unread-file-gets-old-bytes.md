@@ -1,0 +1,11 @@
+# 1583: a file that no job has read gets a mirror's old bytes
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** In a dataset of over 4 GiB, a file was replaced at the main origin and added again with both up. The main one went down, and a job committed the old bytes of a mirror that tells adler32s. `HOW=first` shows it for a small dataset, whose add reads two different copies.
+
+**Cause.** After [1463](1463-checksum-taken-for-current.md), `Compare` lets a copy with a checksum wait for others only if an earlier entry has a hash. The changed stamp is not asked for, and `CopiesDiffer` is not kept.
+
+**Still open.** No fix was tried, for lack of time. To try: keep both in the catalog, and wait if either is there. That needs a gated field.
+
+**Test.** `known-issues/1583-unread-file-gets-old-bytes.py`, which is expected to fail.
