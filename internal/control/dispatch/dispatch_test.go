@@ -80,9 +80,7 @@ func TestARestartedPilotEndsItsOldLeaseAtOnce(t *testing.T) {
 	first := old.take()
 	g.awaitHeard(old, first)
 	ctx, die := context.WithCancel(t.Context())
-	req := old.request(holding(first))
-	req.HoldS = 60
-	go func() { _, _ = old.client.Sync(ctx, req) }()
+	go old.keepWaiting(ctx, holding(first))
 	g.eventually("its request waits", func() bool { return g.waitingAtRelay() == 1 })
 	die()
 	if b := g.pilot("p").take(); b.Id.Attempt != 2 {
@@ -199,13 +197,20 @@ func TestTheRelayRefusesAnotherPilotsIncarnationAndSendsTheDirectory(t *testing.
 	if resp := must(p.client.Sync(t.Context(), req)); resp.Directory.Node("relay") == nil {
 		t.Errorf("the directory is %v", resp.Directory)
 	}
-	req = p.request(nil)
-	req.HoldS = 20
-	go func() { _, _ = p.client.Sync(t.Context(), req) }()
+	go p.keepWaiting(t.Context(), nil)
 	g.eventually("the request waits", func() bool { return g.waitingAtRelay() == 1 })
 	twin.id = p.id
 	g.eventually("the twin is refused", func() bool {
 		_, err := twin.client.Sync(t.Context(), twin.request(nil))
 		return connect.CodeOf(err) == connect.CodePermissionDenied
 	})
+}
+
+// keepWaiting has a request wait at the relay until ctx ends. It asks again, since a late answer to an earlier one ends a wait.
+func (p *pilot) keepWaiting(ctx context.Context, state *api.SyncRequest) {
+	for err := ctx.Err(); err == nil; {
+		req := p.request(state)
+		req.HoldS = 60
+		_, err = p.client.Sync(ctx, req)
+	}
 }

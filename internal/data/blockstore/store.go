@@ -52,10 +52,11 @@ type Store struct {
 	// allocate claims disk space for a range of a file. Tests replace it to fill the disk.
 	allocate func(f *os.File, offset, length int64) error
 
-	index   *index
-	changed chan struct{}
-	stop    chan struct{}
-	running sync.WaitGroup
+	index    *index
+	changed  chan struct{}
+	stop     chan struct{}
+	running  sync.WaitGroup
+	sweeping sync.WaitGroup
 	// emptying is held while evicted segments are removed, so that no write uses their room too soon.
 	emptying sync.Mutex
 
@@ -100,7 +101,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	s.openPassthrough()
 	_ = s.makeRoom(0, forced) // the limit may have been lowered; nothing is being written, so all can go
 	s.running.Go(s.index.run)
-	s.running.Go(s.sweep)
+	s.sweeping.Go(s.sweep)
 	return s, nil
 }
 
@@ -141,6 +142,7 @@ func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 func (s *Store) Close() {
 	s.passthrough.idle.Stop()
 	close(s.stop)
+	s.sweeping.Wait()
 	s.running.Wait()
 }
 
