@@ -52,7 +52,7 @@ func TestAWideJobDisplacesANarrowOne(t *testing.T) {
 	startPilot(t, g, "two", "--tag", "two")
 	// Small tasks never give way, so this one has 21 jobs. The first never ends, so the wide job can only run in its place.
 	narrow := g.Run("submit", "--count", "21", "--require", "two", "--checkpoint", "state", "--save-every", "1s", "--", "sh", "-c",
-		`trap 'echo saved > state; exit 85' TERM; [ $TESS_JOB = 0 ] || exit 0; sleep 3600 & wait`)
+		`trap 'echo saved >> state; exit 85' TERM; [ $TESS_JOB = 0 ] || exit 0; sleep 3600 & wait`)
 	g.Eventually("the other jobs have committed", func() bool {
 		return strings.Count(g.Run("jobs", narrow, "--state", "committed"), fmt.Sprint("\n", narrow, ".")) == 20
 	})
