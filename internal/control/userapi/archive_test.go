@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/node"
 )
 
 func (g grid) check(errs ...error) {
@@ -26,7 +26,7 @@ func (g grid) check(errs ...error) {
 // addOrigin returns once the origin is up, with what stops it.
 func (g grid) addOrigin(name, location string) (stop func()) {
 	token := g.Run("admin", "token", "issue", "origin", name)
-	cmd := g.Command(g.Context(), "origin", "--dir", g.TempDir(), "--join", token, "--listen", fmt.Sprint("127.0.0.1:", nodetest.FreePorts(g, 1)), "--archive", location)
+	cmd := g.Command(g.Context(), "origin", "--dir", g.TempDir(), "--join", token, "--listen", must(node.FreeAddresses(1))(g)[0], "--archive", location)
 	cmd.Stderr = g.Output()
 	g.check(cmd.Start())
 	stop = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
