@@ -14,4 +14,4 @@
 
 **Second fix, undone.** If all inputs are uploads, a job with a side file has both names, and is merged apart from one without it. Giving such jobs no dataset added simulation to data: see [1461](1461-side-file-mixed-datasets.md).
 
-**Still open.** Since 1461, jobs over one dataset of the archive are split again if some read different files of one upload, which 0.5.0 merged whole. `split/origins.go` guesses what a side file is: see [1586](1586-side-files-are-guessed.md). Nothing more was tried. `known-issues/1104-side-files-split-archive-jobs.py` is expected to fail.
+**The rest.** Since 1461, jobs over one dataset were merged in parts if only some read a side file. Such a merge is now refused with its cure: see [1586](1586-side-files-are-guessed.md).

@@ -3,10 +3,13 @@
 **Found by** an independent model tester of the fixes.
 
 **How it showed.** Data of the archive and a one-file upload of simulation, each beside a calibration file of the archive, were added up in silence, as in 0.5.0.
-The other way round, one dataset's jobs are merged in parts: see [1104](1104-side-files-dataset.md).
+The other way round, one dataset's jobs were merged in parts: see [1104](1104-side-files-dataset.md).
 
-**Cause.** The fix of [1461](1461-side-file-mixed-datasets.md) guesses what a side file is (`split/origins.go`), and no guess tells these two cases apart.
+**Cause.** The fix of [1461](1461-side-file-mixed-datasets.md) guessed what a side file is (`split/origins.go`), and no guess tells these two cases apart.
 
-**Still open.** No further fix was tried, for lack of time. To try: refuse such a merge unless the task names its datasets.
+**Fix.** A job's name lists every place that it reads from, the archive too, unless all jobs read the same uploads. A merge is refused if two results would differ only in that one reads from more places.
+The two cases have the same shape, so only the user can tell them apart, with `dataset` or labels.
 
-**Test.** `known-issues/1586-simulation-added-to-data.py`, which is expected to fail.
+**Test.** `userapi.TestAMergeDoesNotGuessWhatIsASideFile`.
+
+**Cost.** Such a merge, which 0.5.0 added up whole, is refused. A merge of an unfinished task reads that task's jobs once more.

@@ -17,6 +17,7 @@ type Inputs struct {
 	Sets    []Set                         // to divide into jobs
 	Listed  map[string]catalog.Member     // by the names that listed jobs give them
 	Origins map[uint64][]*catalog.Variant // of those files
+	Unnamed bool                          // the listed jobs' task names no dataset, so the files without origins are paths of the archive
 
 	BracesAreText bool // those that nothing fills are not refused. It is not for listed jobs.
 }
@@ -103,7 +104,7 @@ func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
 		}
 	}
 	origins, err := f.noteOrigins(jobs)
-	return Inputs{Listed: f.found, Origins: origins}, err
+	return Inputs{Listed: f.found, Origins: origins, Unnamed: len(f.Named) == 0}, err
 }
 
 func (f *Finder) want(input string) error {

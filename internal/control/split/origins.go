@@ -1,6 +1,8 @@
 package split
 
 import (
+	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -11,6 +13,9 @@ import (
 
 // severalDatasets joins the names of a listed job's datasets. No name has it.
 const severalDatasets = ","
+
+// theArchive stands among those names for paths of the archive. No dataset can be called so.
+const theArchive = "@archive"
 
 // noteOrigins gives each file that has been found the variants in which it lies: in the datasets that the task names if there
 // are any, and else in the one that it was taken from. Side files get none, or they would give
@@ -50,8 +55,8 @@ func (f *Finder) noteOrigins(jobs []*api.JobSpec) (map[uint64][]*catalog.Variant
 	return origins, nil
 }
 
-// areSideFiles reports whether the files that have origins tell no jobs apart: each job that reads any reads them all, beside
-// files of the archive. In any other case they keep their datasets, since a merge must not add up jobs over different ones.
+// areSideFiles reports whether the files that have origins tell no jobs apart: each job reads them all, beside files of the archive.
+// In any other case they keep their datasets, since a merge must not add up jobs over different ones.
 func (f *Finder) areSideFiles(origins map[uint64][]*catalog.Variant, jobs []*api.JobSpec) bool {
 	return !slices.ContainsFunc(jobs, func(job *api.JobSpec) bool {
 		side, archive := map[uint64]bool{}, false
@@ -62,7 +67,7 @@ func (f *Finder) areSideFiles(origins map[uint64][]*catalog.Variant, jobs []*api
 				archive = true
 			}
 		}
-		return len(side) > 0 && (!archive || len(side) < len(origins))
+		return !archive || len(side) < len(origins)
 	})
 }
 
@@ -93,12 +98,46 @@ func (in Inputs) variantOf(job *api.JobSpec) *catalog.Variant {
 	if whole := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return holds[name] < inputs }); len(whole) > 0 {
 		names = whole
 	}
+	if in.Unnamed && inputs > 0 && inputs < len(job.GetInputs()) {
+		names = slices.Insert(names, 0, theArchive)
+	}
 	if len(labels) == 0 {
 		labels = job.GetLabels()
 	} else {
 		maps.Copy(labels, job.GetLabels())
 	}
 	return &catalog.Variant{Dataset: strings.Join(names, severalDatasets), Labels: labels}
+}
+
+// checkApart refuses a merge if two of its results would differ only in that one's jobs read from further datasets.
+// Those may hold side files, and then the two are parts of one result, or they may hold the sample while the rest do.
+func checkApart(variants []*catalog.Variant) error {
+	type key struct{ labels, dataset string }
+	names := func(v *catalog.Variant) []string {
+		return strings.Split(cmp.Or(v.GetDataset(), theArchive), severalDatasets)
+	}
+	mixed := map[key][][]string{}
+	for _, v := range variants {
+		if all := names(v); len(all) > 1 {
+			for _, name := range all {
+				k := key{fmt.Sprintf("%q", v.GetLabels()), name}
+				mixed[k] = append(mixed[k], all)
+			}
+		}
+	}
+	for i := 0; i < len(variants) && len(mixed) > 0; i++ {
+		fewer, labels := names(variants[i]), fmt.Sprintf("%q", variants[i].GetLabels())
+		rarest := slices.MinFunc(fewer, func(a, b string) int { return len(mixed[key{labels, a}]) - len(mixed[key{labels, b}]) })
+		for _, more := range mixed[key{labels, rarest}] {
+			further := slices.DeleteFunc(slices.Clone(more), func(name string) bool { return slices.Contains(fewer, name) })
+			if len(further) > 0 && len(further)+len(fewer) == len(more) {
+				return invalid("some jobs read from %.200s, and others from %.200s as well, which may be side files or another sample. "+
+					"List the jobs again with --dataset for the samples only, or with labels. One job with --input-task and --gather can join what they have made",
+					strings.ReplaceAll(strings.Join(fewer, " and "), theArchive, "the archive"), strings.ReplaceAll(strings.Join(further, " and "), theArchive, "the archive"))
+			}
+		}
+	}
+	return nil
 }
 
 // inStepOrder passes on the members of a dataset of outputs, which lie in the order of their names, with each job's in step order.

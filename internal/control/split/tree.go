@@ -129,5 +129,5 @@ func Tree(source queue.Chain, fanIn uint32) ([]*queue.Plan, error) {
 		}
 		plans[i] = &queue.Plan{Job: uint32(i), Parts: parts, Leaf: leaf, Dataset: v.GetDataset(), Labels: v.GetLabels()}
 	}
-	return plans, err
+	return plans, cmp.Or(err, checkApart(variants.List))
 }

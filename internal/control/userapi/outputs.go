@@ -232,7 +232,8 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			t.info.BorrowsFiles = req.GetBundle() == nil && svc.Known(queue.Safeguards)
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
-			return cmp.Or(split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))
+			_, err := split.Tree(source, req.GetFanIn()) // to refuse now what would fail the merge when it starts
+			return cmp.Or(err, split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))
 		}
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
