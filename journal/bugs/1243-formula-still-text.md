@@ -11,3 +11,6 @@
 **Test.** `split.TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot`.
 
 **Cost.** More braces need `--text` where they are meant as text.
+
+**The rest.** `m_{offset+mass}`, `{job: 4}` and `{sqrt(job)}` were still taken. The first has the shape of the title `m_{Z+jet}`, and the second is YAML too, so both readings are refused where a name is a placeholder's.
+Braces after a TeX command or `^` belong to it, and stay text. Test: `split.TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot`. Cost: `N_{b-jet}` needs `--text` beside a label `jet`.

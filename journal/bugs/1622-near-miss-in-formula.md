@@ -8,8 +8,9 @@
 
 **Fix.** They are matched as a lone name is. In a title only slips for `job` and `slice` count, so `N_{jets+1}` stays text beside a label `jet`.
 
-**What stays open.** `{seed:d}`, `{job=}`, `{1000+{job}}`, `{{job}:04d}` and `{' '.join(inputs)}` are still taken. No fix was tried: the first is also how a program's own f-string looks, and the others need a wider grammar, which no tester was left to try.
+`{job=}` and calls are formulas too. A format of an unknown name, as `{seed:d}`, and placeholders inside further braces, as `{1000+{job}}`, are refused where they stand as a plain argument.
+Inside a program's code they are left, since its own f-string makes use of them.
 
-**Test.** `split.TestANearMissInAFormulaIsRefused`. `known-issues/1622-other-formulas-are-text.sh` is expected to fail.
+**Test.** `split.TestANearMissInAFormulaIsRefused`, `split.TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot`.
 
-**Cost.** A program's own `f"{len(jobs)}"` in the command now needs `--text`, as `{jobs}` did.
+**Cost.** A program's own `f"{len(jobs)}"` in the command now needs `--text`, as `{jobs}` did. So does its own pattern `out_{i:04d}.root`, as `out_{i}.root` did.

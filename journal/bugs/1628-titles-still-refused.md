@@ -6,6 +6,8 @@
 
 **Cause.** `endsTeX` knows no `^`, `[0.8]` or `\rm`, and `suffixed` takes any label with more joined on.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. Each exception also lets a real formula through as text, which is worse than a refusal that names its cure.
+**Fix.** Braces after `^` or any TeX command belong to it, and `name.*` is no formula.
 
-**Test.** `known-issues/1628-titles-still-refused.sh`, which is expected to fail.
+**Test.** `split.TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot`.
+
+**Cost.** None.

@@ -42,7 +42,7 @@ func TestNoPlaceholderIsLeftAsText(t *testing.T) {
 		`program {command: ["a", "--seed={job:04d}"]}`:                                              "takes no format",
 		`program {command: ["a", "{job+1}"]}`:                                                       "takes no format",
 		`program {command: "a" outputs: "o_{job:03}.root"}`:                                         "takes no format",
-		`text: "job:04d" program {command: ["a", "{job:04d}", "{x:04d}"]}`:                          "",
+		`text: ["job:04d", "x:04d"] program {command: ["a", "{job:04d}", "{x:04d}"]}`:               "",
 		`program {command: ["root", "gen.C({job},{seed})"]}`:                                        "no such label",
 		`program {command: ["a", "-s{seed}"]}`:                                                      "no such label",
 		`program {command: ["awk", "{print}"]}`:                                                     "",
@@ -106,9 +106,9 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 		`jq '{job:1}, {job:.id}, {job: .id}, { job }, {name}'`, `ls | xargs -I{f} cp {f} d`, `parallel a {1} {/.} {#} ::: b`,
 		`perl -e '$h{ job } = 1; s{job/out}{x}; map { $_ + 1 } @a'`, `a '{"job": 1}' '{job: 1}' '{ "n" : 2 }'`,
 		`{ job; }; f() { ./job -n 1; }; echo ${job:-1} ${n%.x} $(({job} + 1)) {1..{n}}`, "{ job -n\n}",
-		`a 'N_{b-jet}' '#it{Z + jet}' '#splitline{jet mass}{Events / job}' '#bf{mass (GeV)}'`, `python3 -c 'print(f"{a + 1} {b:04d}")'`,
+		`a 'N_{b-tag}' '#it{Z + jet}' '#splitline{jet mass}{Events / job}' '#bf{mass (GeV)}'`, `python3 -c 'print(f"{a + 1} {b:04d}")'`,
 		`col() { awk "$1" f; }; col '{print}'`, `echo '{print}' >a.awk; awk -f a.awk f`, `awk 'NR==1{next}' f`, `Rscript -e 'sapply(1:{n}, function(n) { n * 2 })'`,
-		`a '#sigma_{0-jet}' '$\frac{1}{n - 1}$' '#sqrt{n^2}' 'm_{Z+jet}' '\text{Events / job}'`, `a '{n: 0.5}' '{jet: a}' {job,n}.txt`,
+		`a '#sigma_{0-jet}' '$\frac{1}{n - 1}$' '#sqrt{n^2}' 'm_{Z+H}' '\text{Events / job}'`, `a '{n: 0.5}' '{jet: a}' {job,n}.txt`,
 		`ls | xargs -I{f} perl a.pl {f}`, `perl -I lib -ne '$h{key}++' f`, `perl a.pl | jq '{name}'`,
 	} {
 		if err := check(script); err != nil {
@@ -117,11 +117,36 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 	}
 }
 
-func TestAFormulaThatLooksLikeAnotherLanguageIsRefused(t *testing.T) {
-	for _, script := range []string{`a m_{offset+mass}`, `a '#bf{mass+1}'`, `a "{job: 4}"`, `a "{sqrt(job)}"`} {
-		spec := &api.TaskSpec{Program: &api.Program{Command: []string{"sh", "-c", script}}}
-		if CheckBraces(spec, []*catalog.Variant{{Labels: map[string]string{"mass": "1"}}}) == nil {
-			t.Skipf("expected failure: %s is accepted", script)
+func TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot(t *testing.T) {
+	check := func(script string, text ...string) error {
+		spec := &api.TaskSpec{Program: &api.Program{Command: []string{"sh", "-c", script}}, Text: text}
+		return CheckBraces(spec, []*catalog.Variant{{Labels: map[string]string{"mass": "1", "n": "2", "jet": "3"}}})
+	}
+	for _, formula := range []string{
+		"offset+mass", "Z+jet", "job: 4", "sqrt(job)", "1+log10(sqrt(mass))", "' '.join(inputs)", "job=", "mass=:.1f", "1000+{job}", "{job}:04d", "{job}*{n}", "{job}",
+	} {
+		for _, script := range []string{`a --seed "%s"`, `a "m_%s.root"`, `a "-s=%s" | awk '{print $2}'`} {
+			script = strings.Replace(script, "%s", "{"+formula+"}", 1)
+			if err := check(script); err == nil || !strings.Contains(err.Error(), "takes no format") {
+				t.Errorf("%s: got %v", script, err)
+			}
+			if err := check(script, formula); err != nil {
+				t.Errorf("%s, with --text: %v", script, err)
+			}
+		}
+	}
+	for _, script := range []string{`a m_{offset+mass}`, `a m_{Z+jet}`, `a N_{b-jet}`, `a --seed {seed:d}`, `a out_{i:04d}.root`, `a --cut={cut:.1f}`} {
+		if check(script) == nil {
+			t.Errorf("%s is accepted", script)
+		}
+	}
+	for _, script := range []string{
+		`a 'rgx{mass.*}' 'p_{T}^{jet-1}' '#scale[0.8]{jet-mass}' '$\rm{jet-mass}$' '$2^{n-1}$' '#bf{mass+1}' '#bf{p(jet)}' 'm_{{mass}}' 'N_{{n}+1}' '#bf{{mass}+1}'`,
+		`python3 -c 'print(f"{1000+{job}} {{job}:04d} {seed:d}")'`, `a {1..{n}} {{n}..5} {a,{job}}.txt '{"seed":{job}}' '{seed:{job}}' '{"a":{"b":{job}}}'`,
+		`awk 'BEGIN{srand(n)} {s+{job}}' f`, `jq '{seed:{job}}' f`, `a '{a:1}' '{a:b}' '{mass: {mass}}' ${x:-{job}}`, `{ sleep {n}; }`,
+	} {
+		if err := check(script); err != nil {
+			t.Errorf("%s: %v", script, err)
 		}
 	}
 }

@@ -20,6 +20,9 @@ type Brace struct {
 var (
 	braced = regexp.MustCompile(`\{([^{}\n]+)\}`)
 	name   = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+	// formatted is a name with a format that is of no use in YAML, and nested has placeholders inside further braces.
+	formatted = regexp.MustCompile(`^[A-Za-z_]\w*:(0\d+|[-+]?\d*(\.\d+)?[defg])$`)
+	nested    = regexp.MustCompile(`\{([^{}\n]*(\{\w+\}[^{}\n]*)+)\}`)
 	// These tell an argument or a file's name from code, and from a title such as p_{T}.
 	isPlain     = regexp.MustCompile(`^[\w{}./=:,+-]+$`)
 	startsValue = regexp.MustCompile(`(^|[=/]|^-[A-Za-z])$`)
@@ -37,7 +40,7 @@ var (
 	scriptFile = regexp.MustCompile(`^(\S*/)?(perl|tclsh) [^-]|^-f \S+\.(awk|jq)$|^\S+ [\w./-]+\.(pl|tcl)$`)
 	assignment = regexp.MustCompile(`^[\w-]+=[^=]`)
 	// endsTeX leaves out what may start with an escape, as \nseed does.
-	endsTeX      = regexp.MustCompile(`(#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+(\[\d+\]|[_^]?\{[^{}]*\})?[_^]?$`)
+	endsTeX      = regexp.MustCompile(`((#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+|\\rm)(\[[\d.]+\]|[_^]?\{[^{}]*\})?[_^]?$|\^$`)
 	endsFunction = regexp.MustCompile(`\bfunction ?\([^()]*\) *$`)
 	awkWord      = regexp.MustCompile(`^(print|next|exit|getline|nextfile)$`)
 )
@@ -62,11 +65,14 @@ func Braces(words []string) (braces []Brace) {
 				}
 				outside[inside] = outside[inside] || !a.code
 			}
+			if !a.code {
+				braces = append(braces, nestedFormulas(a.text)...)
+			}
 		}
 		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
 			if before, inside := word[:m[0]], word[m[2]:m[3]]; !strings.HasSuffix(before, "$") {
 				b := Brace{Name: inside, Title: endsSymbol.MatchString(before) && !endsFile.MatchString(word[m[1]:])}
-				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title && (!foreign || !awkWord.MatchString(inside))
+				b.Bare = bare[inside] && (name.MatchString(inside) || formatted.MatchString(inside)) && !b.Title && (!foreign || !awkWord.MatchString(inside))
 				if !endsFunction.MatchString(before) {
 					b.Formula = formulaOf(inside, setting{
 						code: foreign && !outside[inside], jq: jq,
@@ -75,6 +81,22 @@ func Braces(words []string) (braces []Brace) {
 				}
 				braces = append(braces, b)
 			}
+		}
+	}
+	return braces
+}
+
+// nestedFormulas lists such as {1000+{job}} and {{job}:04d}, if they stand in an argument that is no code and no title.
+// In those, the program makes use of the outer braces.
+func nestedFormulas(argument string) (braces []Brace) {
+	if !isPlain.MatchString(nested.ReplaceAllString(argument, "x")) {
+		return nil
+	}
+	for _, m := range nested.FindAllStringSubmatchIndex(argument, -1) {
+		inside := argument[m[2]:m[3]]
+		flat := strings.NewReplacer("{", "(", "}", ")").Replace(inside)
+		if !endsSymbol.MatchString(argument[:m[0]]) || endsFile.MatchString(argument[m[1]:]) {
+			braces = append(braces, Brace{Name: inside, Formula: formulaOf(flat, setting{})})
 		}
 	}
 	return braces

@@ -10,7 +10,7 @@ import (
 const (
 	operand  = `[-+~( ]*(\.?\d[\w.]*|[A-Za-z_]\w*)([) ]|\.[A-Za-z_]\w*(\([^()]*\))?|\[-?\d+\])*`
 	operator = `([-+%^&|]|\*\*?|//?|<<|>>| (if|else) )`
-	format   = `(![rsa])?(:%?(.?[<>^=])?[-+ ]?#?\d*[,_]?(\.\d+)?[A-Za-z%]?)? *`
+	format   = `(= *)?(![rsa])?(:%?(.?[<>^=])?[-+ ]?#?\d*[,_]?(\.\d+)?[A-Za-z%]?)? *`
 )
 
 var (
@@ -19,9 +19,11 @@ var (
 	statement  = regexp.MustCompile(`^ *(printf?|exit|return)\b`)
 	loneName   = regexp.MustCompile(`^[- ]*\w+ *$`)
 	function   = regexp.MustCompile(`\b(int|float|str|abs|round|min|max|pow|len|hex)\(`)
+	anyCall    = regexp.MustCompile(`(^|[-+*/%( ])('[^']*'\.|"[^"]*"\.)?[A-Za-z_]\w*\(`)
+	wildcard   = regexp.MustCompile(`^\w+\.[*+]`)
 	variable   = regexp.MustCompile(`(?:^|[^\w.])([A-Za-z_]\w*)`)
 	suffixed   = regexp.MustCompile(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;\s]+$`)
-	yamlPair   = regexp.MustCompile(`^ *[\w.-]+: (0|[1-9]\d*|\d*\.\d+|[A-Za-z])? *$`)
+	yamlPair   = regexp.MustCompile(`^ *[\w.-]+: ([01]|\d*\.\d+|[A-Za-z])? *$`) // but for a value that could be a width
 	jqPair     = regexp.MustCompile(`^ *\w+: ?-?(0|[1-9]\d*|\d*\.\d+) *$`)
 )
 
@@ -30,7 +32,7 @@ type setting struct {
 	code  bool // what may be the code of a program that has braces of its own
 	jq    bool // and that program may be jq
 	title bool // what may be a title, or the name of a file
-	tex   bool // what can only be a title, since a command of TeX or TLatex leads it
+	tex   bool // what can only be a title, since the braces belong to a ^, or to a command of TeX or TLatex
 }
 
 // A Formula is a format or an expression in braces, as {job:04d} and {1000 + job} are.
@@ -43,13 +45,19 @@ type Formula struct {
 
 func formulaOf(inside string, in setting) Formula {
 	f := Formula{setting: in, sum: !strings.ContainsAny(inside, "*%:!")}
-	if m := suffixed.FindStringSubmatch(inside); m != nil && !in.code {
+	if m := suffixed.FindStringSubmatch(inside); m != nil && !in.code && !wildcard.MatchString(inside) {
 		f.lead = m[1]
+	}
+	if statement.MatchString(inside) {
+		return f
 	}
 	if function.MatchString(inside) {
 		inside = strings.ReplaceAll(function.ReplaceAllString(inside, "("), ",", "+")
 	}
-	if !arithmetic.MatchString(inside) || statement.MatchString(inside) || yamlPair.MatchString(inside) ||
+	if !in.code && !in.tex && anyCall.MatchString(inside) {
+		inside = strings.ReplaceAll(anyCall.ReplaceAllString(anyCall.ReplaceAllString(inside, "$1("), "$1("), ",", "+")
+	}
+	if !arithmetic.MatchString(inside) || yamlPair.MatchString(inside) ||
 		in.code && (loneName.MatchString(inside) || in.jq && jqPair.MatchString(inside)) {
 		return f
 	}
@@ -63,7 +71,7 @@ func formulaOf(inside string, in setting) Formula {
 }
 
 // Of returns the known name that the formula works on, or has a slip for, or "".
-// In code and in titles, other words show that it is no formula, as in #it{Z + jet}.
+// In code and in TeX, other words show that it is no formula, as in #it{Z + jet}.
 func (f Formula) Of(known []string) string {
 	isKnown := func(name string) bool { return slices.Contains(known, name) }
 	counts := func(name string) bool { return slices.Contains(known, name) && (name == "job" || name == "slice") }
@@ -79,13 +87,8 @@ func (f Formula) Of(known []string) string {
 	if isKnown(f.lead) {
 		return f.lead
 	}
-	if slices.ContainsFunc(names, func(name string) bool { return !isKnown(name) }) {
-		switch {
-		case f.code || f.tex:
-			return ""
-		case f.title:
-			isKnown = counts
-		}
+	if (f.code || f.tex) && slices.ContainsFunc(names, func(name string) bool { return !isKnown(name) }) {
+		return ""
 	}
 	if i := slices.IndexFunc(names, isKnown); i >= 0 {
 		return names[i]
