@@ -4,8 +4,10 @@
 
 **How it showed.** Each task sent one model and all folds but one. 16.5 MB of different bytes passed a quota of 100 MB at the seventh task. 0.5.0 takes all 15.
 
-**Cause.** `filetree/pack.go` packs all evicted chunks together, so the model is evicted again with each fold that is left out.
+**Cause.** `filetree/pack.go` packed all evicted chunks together, so the model was evicted again with each fold that is left out.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. It needs another rule for packing. The submission is refused with its cause, and nothing is lost.
+**Fix.** The chunks of a pack that could not be used are cut into about four packs, between files. So each change costs a smaller part than the last, and a large file soon has its own.
 
-**Test.** `known-issues/1626-folds-store-model-each-time.py`, which is expected to fail.
+**Test.** `filetree.TestTasksThatEachLeaveOutAnotherFileStoreLittleTwice`.
+
+**Cost.** A shared tree that is often changed lies in more packs. Its files are still stored up to about four times.

@@ -95,9 +95,30 @@ func (d *Draft) divide() (inline []missing, packs [][]missing) {
 	}
 	for _, chunks := range [][]missing{small, large} {
 		fresh, evicted := partition(chunks, isNew)
-		packs = slices.Concat(packs, intoPacks(fresh), intoPacks(evicted))
+		packs = append(packs, intoPacks(fresh)...)
+		for _, part := range betweenFiles(evicted) {
+			packs = append(packs, intoPacks(part)...)
+		}
 	}
 	return inline, packs
+}
+
+// betweenFiles cuts chunks into a few parts of whole files, so that the next change among them costs only its part.
+func betweenFiles(all []missing) (parts [][]missing) {
+	const few = 4
+	share, start, size := max(sizeOf(all)/few, MaxInline), 0, int64(0)
+	for at := 0; at < len(all); {
+		end := at + 1
+		for end < len(all) && all[end].source.Entry == all[at].source.Entry {
+			end++
+		}
+		file := sizeOf(all[at:end])
+		if at > start && (size >= share || file >= share) {
+			parts, start, size = append(parts, all[start:at]), at, 0
+		}
+		at, size = end, size+file
+	}
+	return append(parts, all[start:])
 }
 
 func intoPacks(all []missing) (packs [][]missing) {

@@ -86,3 +86,21 @@ func TestWhatEveryTaskOfASweepSendsIsStoredTwiceAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestTasksThatEachLeaveOutAnotherFileStoreLittleTwice(t *testing.T) {
+	for _, folds := range []int{15, 40} {
+		s, all, size := newStore(), map[string][]byte{"model": noise(200, 6<<20)}, 6<<20
+		for i := range folds {
+			all[fmt.Sprint("fold", i)], size = noise(byte(i), 300<<10), size+300<<10
+		}
+		sent := 0
+		for i := range folds {
+			files := maps.Clone(all)
+			delete(files, fmt.Sprint("fold", i))
+			sent += s.share(t, files)
+		}
+		if sent > 4*size {
+			t.Errorf("with %d folds, %d bytes were sent for %d", folds, sent, size)
+		}
+	}
+}
