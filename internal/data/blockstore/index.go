@@ -20,7 +20,7 @@ import (
 //	nonce (8), hash (32), the extents (2 each), CRC-32 (4)
 //
 // An entry without extents drops the segment. Every entry stands alone, so damage loses only
-// the entries that it touches.
+// the entries that it touches. A store that closes with nothing on disk but what it lists ends the log by dropping a segment of file 0.
 const (
 	indexVersion = 0x7e02
 	entryHeader  = 66
@@ -35,6 +35,8 @@ type index struct {
 	wake  chan struct{}
 	// pending holds entries not yet written. It is guarded by Store.mu.
 	pending []byte
+	// listsAll says that the log was whole when it was loaded, and ended as a closed store's does.
+	listsAll bool
 
 	out       *os.File
 	length    int64
@@ -86,6 +88,7 @@ func (x *index) load() error {
 			n = 1
 			skipped++
 		}
+		x.listsAll = skipped == 0 && n == entryLen(0) && le.Uint64(b[10:]) == 0
 		_, _ = r.Discard(n) // they are in the buffer
 	}
 	if skipped > 0 {
@@ -99,6 +102,9 @@ func (x *index) apply(b []byte) bool {
 	s, le := x.store, binary.LittleEndian
 	segmentBlocks, first := int64(le.Uint16(b[2:])), int64(le.Uint32(b[6:]))
 	id, nonce, body := le.Uint64(b[10:]), le.Uint64(b[26:]), b[entryHeader:]
+	if id == 0 && len(body) == 0 { // the end of a closed store's log
+		return true
+	}
 	// A store that has been resized keeps the segments that it began with, while they are small enough.
 	if len(s.files) == 0 && segmentBlocks > 0 && segmentBlocks <= min(2*s.segmentBlocks, maxSegmentBlocks) {
 		s.segmentBlocks = segmentBlocks
@@ -151,6 +157,9 @@ func (x *index) run() {
 		}
 		x.store.emptyTrash()
 		if stopping {
+			if retry == nil && x.store.swept.Load() {
+				_, _ = x.out.Write(x.appendEntry(nil, &segment{file: &file{}})) // without it, the next start only waits for its sweep
+			}
 			_ = x.out.Close() // nil if it was never written
 			return
 		}

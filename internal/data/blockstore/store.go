@@ -17,6 +17,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -57,6 +58,7 @@ type Store struct {
 	stop     chan struct{}
 	running  sync.WaitGroup
 	sweeping sync.WaitGroup
+	swept    atomic.Bool
 	// emptying is held while evicted segments are removed, so that no write uses their room too soon.
 	emptying sync.Mutex
 

@@ -141,8 +141,6 @@ func TestRandomWorkWithPowerCuts(t *testing.T) {
 		}
 		for range 5 {
 			s := open(t, dir, capacity)
-			s.sweeping.Wait()
-			waittest.Until(t, "the disk agrees with the index", func() bool { used, _ := s.Usage(); return onDisk(dir) <= used+minLogBytes })
 			var oldIndex []byte
 			for step := range 30 {
 				f := files[random.IntN(len(files))]

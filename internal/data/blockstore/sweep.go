@@ -25,6 +25,7 @@ func (s *Store) sweep() {
 		s.emptyTrash()
 		if errors.Is(err, io.EOF) {
 			s.dropUnseen()
+			s.swept.Store(true)
 		}
 		select {
 		case <-s.stop:

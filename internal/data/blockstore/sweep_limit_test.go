@@ -2,13 +2,14 @@ package blockstore
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 )
 
-// The stray files slow the sweep. If it still wins the race, the fault does not show.
+// The stray files slow the sweep.
 func TestWritesDuringTheSweepStayWithinTheSize(t *testing.T) {
 	const capacity = 6 << 20
 	dir := t.TempDir()
@@ -36,6 +37,27 @@ func TestWritesDuringTheSweepStayWithinTheSize(t *testing.T) {
 		}
 	}
 	if used > capacity {
-		t.Skipf("expected failure: %d bytes on disk", used)
+		t.Errorf("%d bytes on disk", used)
+	}
+}
+
+func TestOnlyAWholeIndexOfAClosedStoreIsKnownToListAll(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "index")
+	s := open(t, dir, MinCapacity)
+	must(t, testFile{1, 3 * block}.fillAll(s))
+	s.sweeping.Wait()
+	s.Close()
+	whole, err := os.ReadFile(path)
+	must(t, err)
+	for name, index := range map[string][]byte{
+		"whole": whole, "cut": whole[:len(whole)-entryLen(0)], "damaged": slices.Concat([]byte{0}, whole[1:]), "empty": nil,
+	} {
+		must(t, os.WriteFile(path, index, 0o600))
+		s, err := load(dir, MinCapacity, slog.New(slog.DiscardHandler))
+		must(t, err)
+		if s.index.listsAll != (name == "whole") {
+			t.Errorf("a %s index lists all: %v", name, s.index.listsAll)
+		}
 	}
 }
