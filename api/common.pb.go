@@ -648,8 +648,9 @@ type Stored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	ManifestHash  []byte                 `protobuf:"bytes,2,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`        // of all members
-	Receipts      []string               `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"` // store tokens from two different stores; see auth.Keyring.CheckStored
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                            // of all members
+	Receipts      []string               `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`                     // store tokens from two different stores; see auth.Keyring.CheckStored
+	ListBytes     int64                  `protobuf:"varint,5,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"` // of an attempt's object, as its receipts give them: what its manifest adds to its owner's quota
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +711,13 @@ func (x *Stored) GetReceipts() []string {
 		return x.Receipts
 	}
 	return nil
+}
+
+func (x *Stored) GetListBytes() int64 {
+	if x != nil {
+		return x.ListBytes
+	}
+	return 0
 }
 
 // Program says how a job runs.
@@ -898,6 +906,7 @@ type Claims struct {
 	ReadPrefix    string                 `protobuf:"bytes,12,opt,name=read_prefix,json=readPrefix,proto3" json:"read_prefix,omitempty"`       // store capability: may read objects whose names start so
 	StoredDigest  []byte                 `protobuf:"bytes,13,opt,name=stored_digest,json=storedDigest,proto3" json:"stored_digest,omitempty"` // receipt: Stored.Digest of what store `name` has synced
 	Holdings      string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                             // receipt: the store's NodeStatus.holdings, from before it last saw the object
+	ListBytes     int64                  `protobuf:"varint,60,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"`         // receipt: the size of the object's manifest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1056,6 +1065,13 @@ func (x *Claims) GetHoldings() string {
 		return x.Holdings
 	}
 	return ""
+}
+
+func (x *Claims) GetListBytes() int64 {
+	if x != nil {
+		return x.ListBytes
+	}
+	return 0
 }
 
 // Mark is a committed point in the matchmakers' history.
@@ -1239,12 +1255,14 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x04 \x01(\bR\n" +
-	"executable\"u\n" +
+	"executable\"\x94\x01\n" +
 	"\x06Stored\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xa3\x04\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
+	"\n" +
+	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\"\xa3\x04\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1270,7 +1288,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x05\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1293,7 +1311,9 @@ const file_api_common_proto_rawDesc = "" +
 	"\vread_prefix\x18\f \x01(\tR\n" +
 	"readPrefix\x12#\n" +
 	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\x12\x1a\n" +
-	"\bholdings\x18( \x01(\tR\bholdings\"W\n" +
+	"\bholdings\x18( \x01(\tR\bholdings\x12\x1d\n" +
+	"\n" +
+	"list_bytes\x18< \x01(\x03R\tlistBytes\"W\n" +
 	"\x06Holder\x12\x16\n" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +

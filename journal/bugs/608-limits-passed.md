@@ -12,4 +12,5 @@
 
 **Cost.** Each look reads the links of the job's descriptors. Not measured.
 
-**Still open.** Many empty files still pass a quota, by up to 32 MiB for each object. Charging for the list was not tried: an object's size is also what receipts prove and readers check, so it takes a second, gated size in the log.
+**Names.** A store's receipt gives the size of the object's list of files. Once every matchmaker is upgraded, the leader logs what passes 4 KiB beside the object's size, and the queue charges both.
+Test: `userapi.TestTheNamesOfManyOutputsCountAgainstTheQuota`. Cost: a few bytes in each receipt. Earlier outputs stay charged as they were.

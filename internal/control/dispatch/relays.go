@@ -113,6 +113,9 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 // maxPartField bounds the name of a part's region, and its hash.
 const maxPartField = 256
 
+// freeListBytes of an output's manifest count against no quota, so that a job with a few files is charged just their size.
+const freeListBytes = 4 << 10
+
 // vet makes a report fit for the log: small, and naming an object only if two stores vouch for it.
 func (s *Service) vet(report *api.Report) {
 	report.Fit()
@@ -124,6 +127,9 @@ func (s *Service) vet(report *api.Report) {
 	if claimed := report.GetStored(); claimed != nil {
 		if err := s.cfg.Node.Keys.CheckStored(claimed, api.AttemptObject(report.GetId())); err == nil {
 			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
+			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 && s.cfg.Known(queue.Safeguards) {
+				stored.ListBytes = listed
+			}
 		} else if queue.Finished(report.GetOutcome()) {
 			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()
 		}

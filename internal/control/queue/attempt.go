@@ -298,6 +298,9 @@ func Describe(a *api.Attempt) string {
 	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(a.GetOutcome().String(), "OUTCOME_")), "_", " ")
 }
 
+// charged is what an attempt's object counts against its owner's quota.
+func charged(stored *api.Stored) int64 { return stored.GetSize() + stored.GetListBytes() }
+
 // end gives a live attempt its outcome. Its object is either recorded or tombstoned, in the same step, so clean-up
 // cannot race a commit. The Run is replaced, since the feed has shared the old one.
 func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
@@ -311,9 +314,9 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	switch stored := r.GetStored(); {
 	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is tombstoned with that
 	case stored != nil:
-		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize()}
-		t.progress.StoredBytes += stored.GetSize()
-		s.charge(t.owner, stored.GetSize())
+		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize(), ListBytes: stored.GetListBytes()}
+		t.progress.StoredBytes += charged(stored)
+		s.charge(t.owner, charged(stored))
 	case !old.GetRetained():
 		s.tombstone(api.AttemptObject(a.GetId()))
 	}

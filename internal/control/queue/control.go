@@ -244,7 +244,7 @@ func (s *step) removeJob(id uint64, job uint32) bool {
 	}
 	var size int64
 	for _, run := range h.GetRuns() {
-		size += run.GetAttempt().GetStored().GetSize()
+		size += charged(run.GetAttempt().GetStored())
 	}
 	s.change(id, func(p *Progress) {
 		p.StoredBytes -= size

@@ -114,5 +114,5 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 			return nil, refuse(http.StatusServiceUnavailable, "cannot read the copy back: %v", err)
 		}
 	}
-	return []byte(s.Keys.ReceiptUnder(holdings, s.Name, describe(id, m))), nil
+	return []byte(s.receipt(id, m, holdings)), nil
 }

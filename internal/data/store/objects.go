@@ -194,6 +194,12 @@ func describe(id packs.ID, m *parcel.Manifest) *api.Stored {
 	return &api.Stored{Object: id.Key, ManifestHash: id.Hash[:], Size: m.FileBytes()}
 }
 
+func (s *server) receipt(id packs.ID, m *parcel.Manifest, holdings string) string {
+	stored := describe(id, m)
+	stored.ListBytes = int64(len(m.Head()))
+	return s.Keys.ReceiptUnder(holdings, s.Name, stored)
+}
+
 // stored answers an upload that this store has synced.
 func (s *server) stored(id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
 	// The store of first choice, at another site, may have been passed over.
@@ -202,7 +208,7 @@ func (s *server) stored(id packs.ID, m *parcel.Manifest, holdings, otherReceipt 
 		s.backlog.add(entry{id: id, lack: secondSite})
 	}
 	stored := describe(id, m)
-	stored.Receipts = []string{s.Keys.ReceiptUnder(holdings, s.Name, stored), otherReceipt}
+	stored.Receipts = []string{s.receipt(id, m, holdings), otherReceipt}
 	return proto.Marshal(stored)
 }
 

@@ -48,7 +48,17 @@ func (k *Keyring) Receipt(store string, stored *api.Stored) string {
 
 // ReceiptUnder is a Receipt that stays true for as long as the store reports those holdings.
 func (k *Keyring) ReceiptUnder(holdings, store string, stored *api.Stored) string {
-	return k.Sign(Store, &api.Claims{Role: api.Role_ROLE_RECEIPT, Name: store, StoredDigest: stored.Digest(), Holdings: holdings})
+	return k.Sign(Store, &api.Claims{Role: api.Role_ROLE_RECEIPT, Name: store, StoredDigest: stored.Digest(), Holdings: holdings, ListBytes: stored.GetListBytes()})
+}
+
+// ListBytes returns the size of an object's manifest by its first two receipts, which CheckStored must have passed.
+// Those of a store of 0.5.0 give none.
+func ListBytes(stored *api.Stored) (size int64) {
+	for _, receipt := range stored.GetReceipts()[:2] {
+		claims, _ := Peek(receipt)
+		size = max(size, claims.GetListBytes())
+	}
+	return size
 }
 
 // CheckStored returns an error unless stored is the named object and two different stores vouch for it.
