@@ -6,10 +6,10 @@
 
 **Cause.** The import runs again in the job, and only its Python values can be replaced.
 
-**Fix.** The globals that an import puts into C++ travel, and the job fails by name if its own import computed others. Variables that go into C++, or that a source sets and the sent code names, travel too.
+**Fix.** The globals and variables that an import hands to C++, or to a package that the sent code uses, travel, and so does the digest of each file that those statements name. The job fails by name if it has others.
 
-**Still open.** A value that is read from an optional file and goes to C++ without being a global, or to another installed package, is the job's own. Nothing records what the import at home handed over, and comparing every global would upload passwords and break `key=` (see 1283). `test_an_import_that_gave_a_package_another_value_is_noticed` is expected to fail.
+**Still open.** The check reads the source. It misses a setting that goes through another object or `builtins`, a call whose name is not a setter's, and a file whose name is computed. Nothing records the import at home, which may precede `import tess`. `test_a_setting_that_reaches_a_package_through_an_object_is_noticed` is expected to fail.
 
-**Test.** `test_a_function_gives_what_it_gives_at_home`, with C++ and a variable; `test_using_what_could_not_come_fails_by_name`.
+**Test.** `test_an_import_that_gave_a_package_another_value_is_noticed`, `test_a_file_that_decides_a_packages_setting_must_be_sent`, `test_using_what_could_not_come_fails_by_name`.
 
-**Cost.** A caller who changes a computed global after it went into C++ gets that failure too.
+**Cost.** A caller who changes such a global after the import gets that failure too.

@@ -6,10 +6,10 @@
 
 **Cause.** Each Python process has its own seed for hashes.
 
-**Fix.** The jobs of `tess.map` get `PYTHONHASHSEED=0`.
+**Fix.** The jobs of `tess.map` get `PYTHONHASHSEED=0`. A set of texts or numbers that is sent arrives as a subclass that iterates in the caller's order.
 
-**What is left.** The order is not the caller's, which changes with each session, as it does between any two Python processes. Sending it would change the task's bytes and break `key=`. A set of objects that hash by address still has no fixed order.
+**Still open.** A set that the function makes has the job's order: a session's secret for hashes is random bytes, which `PYTHONHASHSEED` cannot express. With `key=` the result may be another session's, so no order can be right. `test_a_set_that_the_function_makes_has_the_callers_order` is expected to fail.
 
-**Test.** `test_a_set_has_one_order_in_all_jobs`.
+**Test.** `test_a_set_has_one_order_in_all_jobs`, `test_a_set_has_the_callers_order`, `test_a_job_has_the_sent_files_and_the_order_of_sets`.
 
-**Cost.** None.
+**Cost.** `type(names) is set` is false for such a set.

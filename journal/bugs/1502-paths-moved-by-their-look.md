@@ -8,6 +8,6 @@
 
 **Fix.** Texts stay as the caller has them. The one exception is a path that the job's own import made too, for its own folder, while the caller's leads nowhere. If sent code imports that module when it runs, the module has the job's path, as in 0.5.0. Otherwise it may be a label or a file, and using it fails with both paths and the way out.
 
-**Test.** `test_paths_that_the_job_sees_stay`, `test_a_label_stays_though_it_is_the_path_of_a_sent_file`, `test_a_path_that_may_mean_either_place_fails_by_name`. The two tests of 1341 are expected to fail (1603); two like them import the module inside the function.
+**Test.** `test_paths_that_the_job_sees_stay`, `test_a_label_stays_though_it_is_the_path_of_a_sent_file`, `test_a_path_that_may_mean_either_place_fails_by_name`.
 
-**Cost.** After `from cuts import fn`, a global such as `HERE` of a sent module cannot be used, unless the job sees that folder. An absolute path that no import made is not moved, so it leads nowhere in a job that cannot see it.
+**Cost.** It failed sound uses of such paths (1602, 1603). Since 1601 it does so only where the two spellings may meet.

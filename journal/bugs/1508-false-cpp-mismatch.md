@@ -4,12 +4,10 @@
 
 **How it showed.** With `json.load` beside an own `load()`, a list of `#include` lines, or C++ that is joined from a set.
 
-**Cause.** The check of 1334 matched bare words, and allowed for the job's paths only in a bare text.
+**Cause.** The check of 1334 matched bare words, and the job's import has another order for sets.
 
-**Fix.** A function of an installed module is no own one, and lists and dictionaries are compared item by item.
+**Fix.** A function of an installed module is no own one, and collections are compared item by item. If the job's import joins a global that goes into C++ from the caller's characters in another order, it takes the caller's text, and so declares that.
 
-**Still open.** C++ that is joined from a set has another order in the job, which still fails. The message now says to sort the set. Comparing the texts' words or statements in any order would accept swapped cuts, so it was not done. `test_cpp_that_is_joined_from_a_set_is_accepted` is expected to fail.
-
-**Test.** `test_a_function_gives_what_it_gives_at_home`, with a namesake of a function that declares; `test_paths_follow_a_file_that_was_sent`.
+**Test.** `test_cpp_that_is_joined_from_a_set_is_accepted`; `test_a_function_gives_what_it_gives_at_home`, with a namesake of a function that declares.
 
 **Cost.** None.

@@ -6,10 +6,10 @@
 
 **Cause.** The generator's state was pickled.
 
-**Fix.** A numpy generator whose entropy has the 128 bits that numpy takes from the system is seeded anew in each job. One with a smaller seed keeps the caller's state.
+**Fix.** A generator with no seed is seeded anew in each job. Where it does not show whether it had one, the calls that make such generators in the user's code decide. If they do not agree, a `random.Random` gives no numbers until the job seeds it. A long seed that is such a call's argument counts as one.
 
-**Still open.** A `random.Random()` does not record whether it had a seed, so it keeps its state. Seeding all anew would change tables that are drawn from a seed on first use. Its case of the test is expected to fail.
+**Still open.** A numpy seed of 97 to 128 bits that is neither a literal nor a global, as from a file, still counts as none.
 
-**Test.** `test_an_imported_random_function_does_not_make_jobs_alike`.
+**Test.** `test_an_imported_random_function_does_not_make_jobs_alike`, `test_a_generator_with_a_long_seed_keeps_its_state`, `test_a_generator_that_may_have_a_seed_gives_no_numbers_until_it_is_seeded`.
 
-**Cost.** A seed of 97 to 128 bits that the user gave counts as none.
+**Cost.** `random.Random(options.seed)` outside the function is refused.

@@ -4,12 +4,12 @@
 
 **How it showed.** 3,000 for 9,000: a `glob` in the caller's folder found no tables, and the weight was dropped.
 
-**Cause.** Since 1502 only whole texts that the job's import made too were known for paths.
+**Cause.** tess guessed which texts were paths, and nothing tells a pattern from a label.
 
-**Fix.** In an own module's globals, a path under a sent module's hidden folder whose copy the job has can be compared and be a key. Any other use fails by name. Moving it would rewrite labels again, as in 1503.
+**Fix.** Texts stay as they are, and `files.View` acts where Python opens, lists or looks at one. The caller records the names in the folders that sent texts lead to. The job lists those names, reads the sent copies, and fails by name for a file that was not sent, also if the error is caught.
 
-**Still open.** A text that names no sent file, such as a pattern, stays as it is, and so do the script's own texts. Nothing tells these from labels.
+**Still open.** Compiled code opens files without Python, and nothing shows its arguments. It finds nothing at the caller's path, which ROOT reports but a bare `ifstream` may not. If the sent code uses ROOT or `ctypes`, a module's global that is such a path fails by name. One that the script holds, or that was put in a collection after the import, is not guarded. `test_compiled_code_finds_a_sent_file_by_the_callers_path` is expected to fail.
 
-**Test.** `test_a_path_that_a_module_made_after_its_import_fails_by_name`, `test_a_path_that_a_module_made_after_its_import_is_still_a_key`. `test_a_pattern_that_a_module_made_after_its_import_is_noticed` is expected to fail.
+**Test.** `test_a_pattern_that_a_module_made_after_its_import_is_noticed`, `test_the_callers_folder_reads_as_at_home`, `test_a_file_that_was_not_sent_fails_the_job_though_the_error_is_caught`, `test_a_job_has_the_sent_files_and_the_order_of_sets`.
 
-**Cost.** A path that is made on first use worked in 0.5.0, and now fails after a trial at home. So does printing or returning it.
+**Cost.** Up to 5,000 names are read and uploaded. With `key=` they would change the task, so they stay at home and a listing fails by name.

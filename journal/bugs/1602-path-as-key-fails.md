@@ -6,6 +6,10 @@
 
 **Cause.** What 1502 puts in the place of a path that an import made fails when it is hashed.
 
-**Still open.** No fix was tried, for lack of time. The stand-in of 1601 can be a key, but a lookup by the job's own path would then miss in silence. Undoing 1502 would bring back wrong results.
+**Fix.** The path stays the caller's text, and leads to the sent copy (see 1601).
 
-**Test.** `test_a_sent_files_path_may_be_a_key` is expected to fail.
+**Still open.** Where the sent code uses ROOT or `ctypes`, or makes paths from `__file__` or the working folder, the stand-in stays: compiled code would find nothing, and a key in one spelling would miss the other. See `test_a_path_that_may_mean_either_place_fails_by_name`.
+
+**Test.** `test_a_sent_files_path_may_be_a_key`.
+
+**Cost.** None.

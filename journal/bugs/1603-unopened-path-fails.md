@@ -6,6 +6,10 @@
 
 **Cause.** Since 1502 such a path may be a label or a file, so any use fails. Only import statements count as importing in the function.
 
-**Still open.** This reopens part of 1341. Moving every such path was tried there, and gave wrong results (1502, 1503). Nothing else was tried, for lack of time.
+**Fix.** The path stays the caller's text, and leads to the sent copy (see 1601).
 
-**Test.** `test_a_sent_files_path_may_be_copied` is expected to fail. So are `test_paths_follow_a_module_that_was_sent` and `test_paths_follow_a_file_that_was_sent`, which are back in their first form: the fix of 1502 had narrowed them, though they were right.
+**Still open.** Where the sent code uses ROOT or `ctypes`, or makes paths from `__file__` or the working folder, the stand-in stays: compiled code would find nothing, and a key in one spelling would miss the other. See `test_a_path_that_may_mean_either_place_fails_by_name`.
+
+**Test.** `test_a_sent_files_path_may_be_copied`, `test_paths_follow_a_module_that_was_sent`, `test_paths_follow_a_file_that_was_sent`.
+
+**Cost.** None.

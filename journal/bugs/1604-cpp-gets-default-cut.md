@@ -4,12 +4,12 @@
 
 **How it showed.** 2,670 for 1,470, where a method or `vars(config)` built the C++, or the declaring function had another name.
 
-**Cause.** The check of 1504 followed none of these.
+**Cause.** The check of 1504 followed only plain calls of ROOT's interpreter.
 
-**Fix.** It follows methods and constructors by name, names that assignments and imports give, and all of a module's globals for `vars` and `__dict__`. The job fails by name.
+**Fix.** It follows methods, constructors, other names and `vars`. An assignment into a package that the sent code uses, a call of its setters, and any call of ROOT's that is made for its effect count as a declaration does. The job fails by name.
 
-**Still open.** It still reads the source, so other ways escape it, such as `ROOT.ptcut = config.PT`. No fix was tried for that.
+**Still open.** The check reads the source. It misses a setting that goes through another object or `builtins`, a call whose name is not a setter's, and a file whose name is computed. Nothing records the import at home, which may precede `import tess`. `test_a_setting_that_reaches_a_package_through_an_object_is_noticed` is expected to fail.
 
-**Test.** `test_a_setting_that_goes_into_cpp_indirectly_is_compared`. `test_a_setting_that_an_import_assigns_to_a_package_is_noticed` is expected to fail.
+**Test.** `test_a_setting_that_goes_into_cpp_indirectly_is_compared`, `test_a_setting_that_an_import_assigns_to_a_package_is_noticed`, `test_an_import_may_give_a_package_code_that_reads_a_changed_setting`.
 
-**Cost.** More false alarms like those of 1605: a namesake of a method counts, and so does any global of a module that is given to `vars`.
+**Cost.** A setting that was changed after the import fails the job too, since nothing tells when it changed.

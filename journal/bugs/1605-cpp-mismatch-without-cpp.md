@@ -6,6 +6,8 @@
 
 **Cause.** The check of 1504 follows calls by their names, and compares every global that a declaring function reads.
 
-**Still open.** No fix was tried, for lack of time. Undoing 1504 would bring back wrong results.
+**Fix.** A constructor is known by its class's name, and `super().__init__` by the bases'. A global that a declaring function alone tests and adds to is the job's own.
 
-**Test.** `test_a_constructor_that_declares_nothing_may_get_a_changed_setting` is expected to fail.
+**Test.** `test_a_constructor_that_declares_nothing_may_get_a_changed_setting`, `test_a_helper_notes_what_its_own_process_has_declared`.
+
+**Cost.** None. Other methods are still followed by name.

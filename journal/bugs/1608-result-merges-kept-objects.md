@@ -4,8 +4,10 @@
 
 **How it showed.** `[(up, 1), (down, 2)]` came back as `[(down, 1), (down, 2)]`, as in 0.5.0.
 
-**Cause.** Results are written by plain cloudpickle, so loading calls the class's own `__new__` without arguments. 1501 covers only the way to the job.
+**Cause.** Loading a result called the class's own `__new__` without arguments.
 
-**Still open.** No fix was tried, for lack of time. The next thing to try is `reducers.instance` in the worker's pickler.
+**Fix.** The job tries that call. If it gives neither a new object nor the same one, the object is made without it. As a key, such an object is refused unless its copies are equal.
 
-**Test.** `test_objects_that_their_class_keeps_stay_apart_in_a_result` is expected to fail.
+**Test.** `test_objects_that_their_class_keeps_stay_apart_in_a_result`, `test_a_result_is_what_was_returned_or_is_refused`.
+
+**Cost.** A look at each object's class. Not measured.

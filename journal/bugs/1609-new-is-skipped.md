@@ -6,6 +6,8 @@
 
 **Cause.** Since 1501 an object is made without its class's own `__new__`.
 
-**Still open.** No fix was tried, for lack of time. Calling `__new__` for such classes would merge the objects that it keeps, in silence.
+**Fix.** A class with its own `__getstate__` has its `__new__` called, and the object is used if nothing else refers to it. Objects that their class keeps still stay apart.
 
-**Test.** `test_an_object_has_what_new_sets_and_its_state_omits` is expected to fail.
+**Test.** `test_an_object_has_what_new_sets_and_its_state_omits`.
+
+**Cost.** What else that `__new__` does happens once more.

@@ -246,7 +246,10 @@ CASES = {
     "fn = lambda: (A.__name__, E.X, sorted(NAMES), NAMES is SAME)",
 }
 SEND = "\nimport sys\nfrom tess import sending\nopen('../sent', 'wb').write(sending.dumps(fn)[0])\n"
-RUN = "from tess import sending\nprint(sending.loads(open('sent', 'rb').read())[0]())"
+RUN = (
+    "from tess import files, receiving\ngot = receiving.loads(open('sent', 'rb').read())[0]()\n"
+    "files.check()\nprint(got)"
+)
 
 
 def python(folder, script, **env):
@@ -280,7 +283,6 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
     ("script", "message"),
     [
         ("import cuts\nfn = lambda: list(cuts.STREAM)", "cuts.STREAM cannot be sent"),
-        ("from quiet import at_home as fn", "quiet.HOME was not sent"),
         (
             "import cuts, types\nfn = lambda: isinstance(cuts.STREAM, types.GeneratorType) and [*cuts.STREAM]",
             "cuts.STREAM cannot",
@@ -327,10 +329,7 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
         "import numpy as np\nRNG = np.random.default_rng()\nfn = lambda: RNG.normal()",
         "import numpy as np\nfn = np.random.RandomState().normal",
         "import numpy as np\nfn = np.random.default_rng().normal\nfn()",
-        pytest.param(
-            "import random\nfn = random.Random().random",
-            marks=pytest.mark.xfail(reason="a random.Random does not record whether it was given a seed"),
-        ),
+        "import random\nfn = random.Random().random",
     ],
 )
 def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
@@ -350,13 +349,13 @@ def test_an_import_leaves_the_job_in_its_folder(tmp_path):
     assert python(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
 
 
-def with_files(folder, script, files, sent, shared=False):
+def with_files(folder, script, files, sent, shared=False, send=SEND):
     """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`."""
     for place, names in (("home", files), ("job", sent)):
         for name in names:
             (folder / place / name).parent.mkdir(parents=True, exist_ok=True)
             (folder / place / name).write_text(files[name])
-    expected = python(folder / "home", script + SEND.replace("../sent", f"{folder}/job/sent") + "print(fn())")
+    expected = python(folder / "home", script + send.replace("../sent", f"{folder}/job/sent") + "print(fn())")
     assert "Error" not in expected
     if not shared:
         shutil.rmtree(folder / "home")
@@ -372,7 +371,6 @@ BY_FOLDER = {
 }
 
 
-@pytest.mark.xfail(reason="a path that an import made may be a label or a file, so using it fails")
 def test_paths_follow_a_module_that_was_sent(tmp_path):
     expected = at_home(tmp_path, "from tables import fn" + SEND + "print(fn())")
     for name in ("tables.py", "gain.txt"):
@@ -380,7 +378,6 @@ def test_paths_follow_a_module_that_was_sent(tmp_path):
     assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
 
 
-@pytest.mark.xfail(reason="a path that an import made may be a label or a file, so using it fails")
 def test_paths_follow_a_file_that_was_sent(tmp_path):
     module = (
         "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = f'#include <{TABLE}>'\nDeclare = len\nDeclare(CODE)\n"
@@ -409,8 +406,17 @@ def test_paths_follow_a_sent_file_whose_module_the_function_imports(tmp_path, se
         ("from mine import fn", ["gain.txt"]),
     ],
 )
-def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, script, sent):
-    assert "either may be meant" in with_files(tmp_path, script, TABLES | BY_FOLDER, sent)[1]
+def test_a_path_that_an_import_made_is_a_label_and_a_file(tmp_path, script, sent):
+    expected, got = with_files(tmp_path, script, TABLES | BY_FOLDER, sent)
+    assert got == expected
+
+
+@pytest.mark.parametrize(
+    "use", ["ctypes.CDLL(None).access(HERE.encode(), 0)", "{HERE: 1}.get(os.path.dirname(__file__))"]
+)
+def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, use):
+    files = {"mine.py": f"import ctypes, os\nHERE = os.path.dirname(__file__)\ndef fn(): return {use}\n"}
+    assert "either may be meant" in with_files(tmp_path, "from mine import fn", files, files)[1]
 
 
 @pytest.mark.parametrize("script", ["from tables import fn", LATE.format("tables")])
@@ -435,9 +441,9 @@ KEEPS = {
 
 @pytest.mark.parametrize("path", ["mine.beside('gain.txt')", "str(mine.beside('gain.txt'))", "mine.beside('')"])
 @pytest.mark.parametrize("start", ["import mine; ", ""])
-def test_a_path_that_a_module_made_after_its_import_fails_by_name(tmp_path, path, start):
+def test_a_path_that_a_module_made_after_its_import_leads_to_the_copy(tmp_path, path, start):
     script = f"import mine, os\nmine.PATH = {path}\ndef fn(): {start}return os.path.exists(mine.PATH)"
-    assert "RuntimeError: a module holds the path" in with_files(tmp_path, script, KEEPS, KEEPS)[1]
+    assert with_files(tmp_path, script, KEEPS, KEEPS) == ("True\n", "True\n")
 
 
 @pytest.mark.parametrize("kind", ["str", "pathlib.Path"])
@@ -488,7 +494,6 @@ def test_a_job_does_not_stay_in_an_empty_namesake_of_the_callers_folder(tmp_path
     assert python(tmp_path, RUN) == "True\n"
 
 
-@pytest.mark.xfail(reason="nothing tells C++ in another order from other C++")
 def test_cpp_that_is_joined_from_a_set_is_accepted(tmp_path):
     module = "CODE, Declare = ';'.join(set('abcdefgh')), len\nDeclare(CODE)\ndef fn(): return 1\n"
     at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND, PYTHONHASHSEED="1")
@@ -528,13 +533,11 @@ def test_what_only_another_function_reads_stays_at_home(tmp_path):
     assert python(tmp_path, script) == "False\n"
 
 
-@pytest.mark.xfail(reason="a hook that the import installs lacks the computed globals that no sent code names")
 def test_a_hook_has_a_computed_setting_though_its_module_is_not_held(tmp_path):
     at_home(tmp_path, "from quiet import at_home as fn" + SEND)
     assert python(tmp_path, RUN) == "False\n"
 
 
-@pytest.mark.xfail(reason="nothing records what the import at home gave to an installed package")
 def test_an_import_that_gave_a_package_another_value_is_noticed(tmp_path):
     module = "import decimal, os\ndecimal.getcontext().prec = 3 if os.path.exists('gain.txt') else 5\n"
     script = (

@@ -1,10 +1,14 @@
-"""Functions that ought to give in a job what they give at home. Most do not yet."""
+"""Functions that ought to give in a job what they give at home."""
+
+import subprocess
+import sys
 
 import pytest
-from test_sending import with_files
+from test_sending import SEND, python, with_files
 
 import tess
 
+UNKEYED = SEND.replace("dumps(fn)", "dumps(fn, repeatable=False)")
 HERE = "import os\nHERE = os.path.dirname(os.path.abspath(__file__))\n"
 YEAR = """\
 import functools
@@ -18,44 +22,39 @@ def fn(): return LUMI.get(Year(2018), 1)
 """
 
 
-def both(folder, module, script="from mine import fn"):
+def both(folder, module, script="from mine import fn", send=SEND):
     """Return what fn prints at home, and in a job that was sent every file."""
     files = {"mine.py": module, "config.py": "PT = 10\n", "gain.txt": "7"}
-    return with_files(folder, script, files, files)
+    return with_files(folder, script, files, files, send=send)
 
 
 def test_a_cached_constructor_knows_the_objects_that_were_sent(tmp_path):
     assert both(tmp_path, YEAR) == ("3\n", "3\n")
 
 
-@pytest.mark.xfail(reason="a text that names no file is not told from a label")
 def test_a_pattern_that_a_module_made_after_its_import_is_noticed(tmp_path):
     module = HERE + "import glob\ndef fn(): return len(glob.glob(PATTERN))\n"
     script = "import mine\nmine.PATTERN = mine.HERE + '/*.txt'\ndef fn(): import mine; return mine.fn()"
-    expected, got = both(tmp_path, module, script)
-    assert got == expected or "RuntimeError" in got
+    assert "the job cannot see" in both(tmp_path, module, script)[1]
+    assert both(tmp_path, module, script, send=UNKEYED) == ("1\n", "1\n")
 
 
-@pytest.mark.xfail(reason="what stands for the path fails when it is hashed")
 def test_a_sent_files_path_may_be_a_key(tmp_path):
     module = HERE + "TABLES = {HERE + '/gain.txt': 7}\ndef fn(): return sum(TABLES.values())\n"
     assert both(tmp_path, module) == ("7\n", "7\n")
 
 
-@pytest.mark.xfail(reason="what stands for the path fails on any use")
 def test_a_sent_files_path_may_be_copied(tmp_path):
     module = HERE + "import copy\nCFG = {'dir': HERE, 'pt': 7}\ndef fn(): return copy.deepcopy(CFG)['pt']\n"
     assert both(tmp_path, module) == ("7\n", "7\n")
 
 
-@pytest.mark.xfail(reason="only calls of ROOT's interpreter are followed, not assignments to its variables")
 def test_a_setting_that_an_import_assigns_to_a_package_is_noticed(tmp_path):
     module = "import config, math\nmath.ptcut = config.PT\ndef fn(): return math.ptcut\n"
     expected, got = both(tmp_path, module, "import config\nconfig.PT = 50\nfrom mine import fn")
     assert got == expected or "RuntimeError" in got
 
 
-@pytest.mark.xfail(reason="calls are followed by their names, and every constructor is named __init__")
 def test_a_constructor_that_declares_nothing_may_get_a_changed_setting(tmp_path):
     module = """\
 import config
@@ -71,21 +70,17 @@ def fn(): return LOOSE.pt
     assert both(tmp_path, module, "import config\nconfig.PT = 50\nfrom mine import fn") == ("50\n", "50\n")
 
 
-@pytest.mark.xfail(reason="numpy gives a jumped generator a seed from the system, whether the first had one or not")
 def test_an_unseeded_generator_that_jumped_does_not_make_jobs_alike(tmp_path):
     module = "import numpy as np\nRNG = np.random.Generator(np.random.PCG64().jumped())\ndef fn(): return RNG.random()"
-    expected, got = both(tmp_path, module)
-    assert float(got) != float(expected)
+    assert "does not show whether a PCG64 that jumped" in both(tmp_path, module)[1]
 
 
-@pytest.mark.xfail(reason="lru_cache does not show what it holds, so the job's is empty")
 def test_a_change_to_what_a_cache_holds_is_noticed(tmp_path):
     module = "import functools\n@functools.cache\ndef config(): return {'pt': 10}\ndef fn(): return config()['pt']\n"
     expected, got = both(tmp_path, module, "import mine\nmine.config()['pt'] = 50\nfn = mine.fn")
-    assert got == expected or "RuntimeError" in got
+    assert got == expected
 
 
-@pytest.mark.xfail(reason="an object is made without its class's own __new__")
 def test_an_object_has_what_new_sets_and_its_state_omits(tmp_path):
     module = """\
 class Table:
@@ -100,7 +95,6 @@ def fn(): return TABLE.cache
     assert both(tmp_path, module) == ("{}\n", "{}\n")
 
 
-@pytest.mark.xfail(reason="a result is unpickled by calling its class's own __new__", raises=AssertionError)
 @pytest.mark.usefixtures("grid")
 def test_objects_that_their_class_keeps_stay_apart_in_a_result():
     class Shift:
@@ -113,3 +107,158 @@ def test_objects_that_their_class_keeps_stay_apart_in_a_result():
     Shift.kept = {}
     result = tess.map(lambda _: [Shift("up"), Shift("down")], dataset="wide", columns=["x0"]).result()
     assert {shift.name for shift in result} == {"up", "down"}
+
+
+DATA = {"sf/a.txt": "2", "sf/b.txt": "3", "sf/more/c.txt": "5"}
+HOLDS = "import glob, numpy, os, pathlib, shutil, subprocess\nSF = os.path.abspath('sf')\n"
+
+
+@pytest.mark.parametrize(
+    "use",
+    [
+        "sorted((p, open(p).read()) for p in glob.glob(SF + '/**/*.txt', recursive=True))",
+        "sorted((p, p.read_text()) for p in pathlib.Path(SF).rglob('*.txt'))",
+        "sorted((p, sorted(names)) for p, _, names in os.walk(SF))",
+        "[os.path.isfile(SF + '/' + name) for name in ('a.txt', 'none.txt', 'more', 'none/a.txt')]",
+        "numpy.loadtxt(SF + '/a.txt'), open(shutil.copy(SF + '/b.txt', 'copy')).read()",
+    ],
+)
+def test_the_callers_folder_reads_as_at_home(tmp_path, use):
+    expected, got = with_files(tmp_path, f"{HOLDS}def fn(): return {use}", DATA, DATA, send=UNKEYED)
+    assert got == expected
+
+
+@pytest.mark.parametrize("send", [SEND, UNKEYED])
+@pytest.mark.parametrize(
+    "use", ["open(SF + '/b.txt')", "os.path.exists(SF + '/b.txt')", "subprocess.getoutput(f'cat {SF}/b.txt')"]
+)
+def test_a_file_that_was_not_sent_fails_the_job_though_the_error_is_caught(tmp_path, use, send):
+    script = f"{HOLDS}def fn():\n    try: return bool({use})\n    except Exception: return None"
+    got = with_files(tmp_path, script, DATA, ["sf/a.txt"], send=send)[1]
+    assert f"the job cannot see {tmp_path}/home/sf/b.txt" in got
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_job_has_the_sent_files_and_the_order_of_sets(tmp_path):
+    for name, text in {**DATA, "other/a.txt": "9"}.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(text)
+    script = f"""{HOLDS}import tess, warnings
+NAMES = set("abcdefghijklmnop")
+def fn(_):
+    warnings.warn("it looks for its source")
+    return {{(*NAMES, *sorted(open(p).read() for p in glob.glob(SF + "/*.txt")))}}
+print(tess.map(fn, "tree", reduce=set.union, send="sf", files_per_job=2).result() == fn(0))
+try:
+    tess.map(lambda _: open(SF + "/a.txt").read(), "tree", send="other/a.txt").result()
+except tess.TaskFailed as failure:
+    print("cannot see" in failure.traceback)
+"""
+    (tmp_path / "main.py").write_text(script)
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == "True\nTrue\n"
+
+
+def test_a_set_has_the_callers_order(tmp_path):
+    script = (
+        "A = set('abcdefgh')\ndef fn():\n    A.discard('c')\n    return A, list(A), [x for x in {'i', 'j', 'k', 'l'}]"
+    )
+    expected, got = with_files(tmp_path, script, {"a": ""}, ["a"], send=UNKEYED)
+    assert got == expected
+
+
+@pytest.mark.parametrize("cache", ["cache", "lru_cache", "lru_cache(typed=True)"])
+def test_a_cache_has_the_callers_objects_and_still_makes_its_first_calls(tmp_path, cache):
+    module = f"import functools, os\n@functools.{cache}\ndef get(n=0): os.environ['MADE'] = '1'; return [n]\n"
+    script = "import mine, os\nfrom mine import get\nget(1).append(2), get(n=3).append(4), get().append(5)\n"
+    script += "fn = lambda: (get(1), get(n=3), get(), get(3), os.environ['MADE'], get.cache_clear(), get(1))"
+    expected, got = both(tmp_path, module, script)
+    assert got == expected
+
+
+def test_a_helper_notes_what_its_own_process_has_declared(tmp_path):
+    module = """\
+import builtins
+DONE = set()
+def Declare(code): setattr(builtins, code, 1)
+def once(code):
+    if code not in DONE:
+        DONE.add(code)
+        Declare(code)
+once('early')
+def fn(): once('late'); return builtins.early, builtins.late
+"""
+    assert both(tmp_path, module, "from mine import fn\nfn()") == ("(1, 1)\n",) * 2
+
+
+@pytest.mark.parametrize(("sent", "printed"), [(["cut.txt"], "50\n"), (["mine.py"], "the file cut.txt decides")])
+def test_a_file_that_decides_a_packages_setting_must_be_sent(tmp_path, sent, printed):
+    module = "import math, os\nmath.cut = int(open('cut.txt').read()) if os.path.exists('cut.txt') else 10\n"
+    files = {"mine.py": module + "def fn(): return math.cut", "cut.txt": "50"}
+    assert printed in with_files(tmp_path, "from mine import fn", files, sent)[1]
+
+
+@pytest.mark.parametrize("made", ["random.Random(SEED)", "np.random.default_rng(SEED)"])
+def test_a_generator_with_a_long_seed_keeps_its_state(tmp_path, made):
+    module = f"import random, numpy as np\nSEED = 2**127 + 1\nRNG = {made}\ndef fn(): return RNG.random()"
+    expected, got = both(tmp_path, module)
+    assert got == expected
+
+
+def test_a_generator_that_may_have_a_seed_gives_no_numbers_until_it_is_seeded(tmp_path):
+    module = "import random\nRNG = random.Random({}.get('seed'))\ndef fn(): %sreturn RNG.gauss(), RNG.randrange(99)"
+    assert "does not show whether" in both(tmp_path, module % "")[1]
+    expected, got = both(tmp_path, module % "RNG.seed(1); ")
+    assert got == expected
+
+
+@pytest.mark.parametrize(
+    "statement", ["np.mine = lambda: config.PT", "np.mine = cut", "np.fill_diagonal(np.eye(2), config.PT)"]
+)
+def test_an_import_may_give_a_package_code_that_reads_a_changed_setting(tmp_path, statement):
+    module = "import config, numpy as np\ndef cut(): return config.PT\nnp.mine = cut\n"
+    module += f"{statement}\ndef fn(): return np.mine()"
+    assert both(tmp_path, module, "import config\nconfig.PT = 50\nfrom mine import fn") == ("50\n", "50\n")
+
+
+def test_a_result_is_what_was_returned_or_is_refused(tmp_path):
+    script = """
+from tess import results
+class Shift:
+    kept = {}
+    def __new__(cls, name="nominal"): return cls.kept.setdefault(name, super().__new__(cls))
+class Twice(int):
+    def __new__(cls, n=0): return super().__new__(cls, 2 * n)
+import pickle
+got = pickle.loads(results.dumps([Twice(2), Shift()]))
+try: results.dumps({Shift("up"): 1})
+except pickle.PicklingError as error: print(got == [4, Shift()], "has a Shift as a key" in str(error))
+"""
+    assert python(tmp_path, script) == "True True\n"
+
+
+@pytest.mark.parametrize("name", ["gain.txt", "*.txt"])
+def test_a_modules_path_is_not_given_to_compiled_code(tmp_path, name):
+    module = "import ctypes\ndef fn(): return ctypes.CDLL(None).access(PATH.encode(), 0)\n"
+    script = f"import mine, os\nmine.PATH = os.path.abspath('{name}')\nfn = mine.fn"
+    assert "mine.PATH is the caller's path" in both(tmp_path, module, script)[1]
+
+
+@pytest.mark.xfail(reason="compiled code opens files without Python, and only the paths of own modules are guarded")
+def test_compiled_code_finds_a_sent_file_by_the_callers_path(tmp_path):
+    script = "import ctypes, os\nP = os.path.abspath('sf/a.txt')\nfn = lambda: ctypes.CDLL(None).access(P.encode(), 0)"
+    expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
+    assert got == expected or "RuntimeError" in got
+
+
+@pytest.mark.xfail(reason="what an import hands to a package is found from its source")
+def test_a_setting_that_reaches_a_package_through_an_object_is_noticed(tmp_path):
+    module = "import config, decimal\nC = decimal.getcontext()\nC.prec = config.PT\n"
+    script = "import config, decimal\nconfig.PT = 5\nimport mine\nfn = lambda: mine and decimal.Decimal(1) / 3"
+    expected, got = both(tmp_path, module, script)
+    assert got == expected or "RuntimeError" in got
+
+
+@pytest.mark.xfail(reason="the order of a set that the function makes depends on the process's seed for hashes")
+def test_a_set_that_the_function_makes_has_the_callers_order(tmp_path):
+    expected, got = with_files(tmp_path, "fn = lambda: list(set('abcdefghijklmnop'))", {"a": ""}, ["a"], send=UNKEYED)
+    assert got == expected

@@ -2,9 +2,15 @@
 
 import ast
 import functools
+import re
+from collections import Counter
 from collections.abc import Iterable, Iterator
 
-_COMPILERS = {"Declare", "ProcessLine", "ProcessLineSync", "ProcessLineFast", "LoadText", "cppdef", "cppexec"}
+_SETTING = "<setting>"  # takes the place of a package's name in a statement that changes the package
+_COMPILERS = {_SETTING, "Declare", "ProcessLine", "ProcessLineSync", "ProcessLineFast", "LoadText", "cppdef", "cppexec"}
+# What is handed to these belongs to one process, and a job has its own.
+_PER_PROCESS = {"atexit", "builtins", "logging", "os", "random", "sys", "warnings"}
+_PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
@@ -60,21 +66,92 @@ def _whole(node: ast.AST) -> ast.expr | None:
 
 
 def _functions(tree: ast.Module) -> Iterator[tuple[str, _Function]]:
-    """Yield each function with the word that calls it, which for a constructor is its class's name too."""
+    """Yield each function with the word that calls it, which for a constructor is its class's name."""
     for node in ast.walk(tree):
-        if isinstance(node, _FUNCTIONS):
+        if isinstance(node, _FUNCTIONS) and node.name not in _CONSTRUCTORS:
             yield node.name, node
         elif isinstance(node, ast.ClassDef):
             yield from ((node.name, n) for n in node.body if isinstance(n, _FUNCTIONS) and n.name in _CONSTRUCTORS)
 
 
-class Effects:
-    """What the sources of the modules that a job imports hand to ROOT's interpreter, and put in the environment."""
+def _name_bases(tree: ast.Module) -> None:
+    """Have super().__init__ name the classes whose constructor it may be."""
+    for made in (node for node in ast.walk(tree) if isinstance(node, ast.ClassDef)):
+        for node in ast.walk(made):
+            if isinstance(node, ast.Attribute) and node.attr in _CONSTRUCTORS and "super" in _words(node.value):
+                node.value = ast.Tuple(made.bases, ast.Load())
 
-    def __init__(self, texts: dict[str, str]) -> None:
+
+def _root(node: ast.expr) -> ast.expr:
+    """Return the a of a.b(c)[d]."""
+    while isinstance(node, ast.Attribute | ast.Subscript | ast.Call):
+        node = node.func if isinstance(node, ast.Call) else node.value
+    return node
+
+
+def _changed(statement: ast.AST) -> list[ast.Name]:
+    """Return the names of what a statement assigns into, or calls without using the answer."""
+    match statement:
+        case ast.Expr(value=ast.Call() as call):
+            targets: list[ast.expr] = [call]
+        case ast.Assign(targets=targets):
+            pass
+        case ast.AugAssign(target=target):
+            targets = [target]
+        case _:
+            targets = []
+    return [root for target in targets if isinstance(root := _root(target), ast.Name) and root is not target]
+
+
+def _packages(tree: ast.Module) -> dict[str, str]:
+    """Return the package that each imported name is from."""
+    found = _imported(tree)
+    for node in ast.walk(tree):
+        if isinstance(node, ast.ImportFrom) and node.module and not node.level:
+            found |= {alias.asname or alias.name: node.module for alias in node.names}
+    return {word: module.partition(".")[0] for word, module in found.items()}
+
+
+def _is_setting(package: str, statement: ast.AST, functions: set[str]) -> bool:
+    """Tell whether a statement that changes a package gives it a value that may change what it computes."""
+    words = _words(statement)
+    if package in _PER_PROCESS or words & _COMPILERS or re.search("random|thread|implicitmt", " ".join(words).lower()):
+        return False
+    nodes = list(ast.walk(statement))
+    called = {word for node in nodes if isinstance(node, ast.Call) for word in _words(node.func)}
+    if words & functions - called or any(isinstance(node, ast.Lambda) for node in nodes):
+        return False  # code, which reads the caller's globals when it runs
+    if isinstance(statement, ast.Expr) and package not in ("ROOT", "cppyy"):  # most such calls fill or check an array
+        return any(word.lower().startswith(("set", "update", "use", "config")) for word in called)
+    return True
+
+
+def _ledgers(tree: ast.Module, function: _Function) -> set[str]:
+    """Return the globals that one function alone has, and only tests and adds to, as a set of what it has declared."""
+    nodes = list(ast.walk(function))
+    tested = [n for node in nodes if isinstance(node, ast.If) for n in ast.walk(node.test) if isinstance(n, ast.Name)]
+    changed = [name for node in nodes for name in _changed(node)]
+    flags = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
+    changed += [n for n in nodes if isinstance(n, ast.Name) and n.id in flags and isinstance(n.ctx, ast.Store)]
+    uses = Counter(n.id for n in ast.walk(tree) if isinstance(n, ast.Name))
+    uses.subtract(n.id for n in (*tested, *changed))
+    made = {name for node in tree.body if isinstance(node, ast.Assign | ast.AnnAssign) for name in _stored(node)}
+    return {name for name in made & {n.id for n in tested} & {n.id for n in changed} if uses[name] == 1}
+
+
+class Effects:
+    """What the sources of the modules that a job imports hand to C++ and to packages, and put in the environment."""
+
+    def __init__(self, texts: dict[str, str], used: set[str]) -> None:
+        """`used` has the packages that sent code uses. What an import hands to another cannot matter."""
         self._trees = {name: ast.parse(text) for name, text in texts.items()}
         self._functions = [(module, *named) for module, tree in self._trees.items() for named in _functions(tree)]
+        self.hooks: set[tuple[str, str]] = set()
+        """The functions and classes that imports hand to those packages, and the globals of such lambdas."""
         self._forget_installed_functions()
+        for module, tree in self._trees.items():
+            _name_bases(tree)
+            self._mark_changes(module, (used | {"ROOT", "cppyy"}) - {name.partition(".")[0] for name in texts})
         self._compilers = set(_COMPILERS)
         calls = [(name, _words(node)) for _, name, node in self._functions]
         calls += [(n.name, _words(base)) for n in self._classes for base in n.bases]
@@ -83,6 +160,27 @@ class Effects:
         while more := {name for name, words in calls if words & self._compilers} - self._compilers:
             self._compilers |= more
         self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
+        self.ledgers = {
+            (module, ledger)
+            for module, name, node in self._functions
+            if name in self._compilers
+            for ledger in _ledgers(self._trees[module], node)
+        }
+        """The globals in which a function notes what it has declared. They are true of one process only."""
+
+    def _mark_changes(self, module: str, used: set[str]) -> None:
+        tree = self._trees[module]
+        packages = {word: package for word, package in _packages(tree).items() if package in used}
+        defined = {node.name for node in tree.body if isinstance(node, (*_FUNCTIONS, ast.ClassDef))}
+        functions = {name for _, name, _ in self._functions}
+        for statement in ast.walk(tree):
+            for root in (root for root in _changed(statement) if root.id in packages):
+                if statement in tree.body and packages[root.id] not in ("atexit", "sys"):
+                    lambdas = (node for node in ast.walk(statement) if isinstance(node, ast.Lambda))
+                    words = (_words(statement) & defined).union(*map(_words, lambdas))
+                    self.hooks |= {(module, word) for word in words}
+                if _is_setting(packages[root.id], statement, functions):
+                    root.id = _SETTING
 
     def _nodes(self) -> Iterator[ast.AST]:
         return (node for tree in self._trees.values() for node in ast.walk(tree))
@@ -107,11 +205,7 @@ class Effects:
             (module, part)
             for part in _parts((_as_run(n) for n in body if not isinstance(n, _FUNCTIONS)), self._compilers)
         ]
-        waiting = [
-            (home, name, node)
-            for home, name, node in self._functions
-            if name in self._compilers or name not in _CONSTRUCTORS
-        ]
+        waiting = list(self._functions)
         for _, part in found:  # it grows
             words = _words(part)
             words |= {word for alias, word in self._aliases if alias in words}
@@ -160,9 +254,29 @@ class Effects:
                     found |= {(importer, name, node.attr) for name in named(node.value)}
         # Another module's constant may have been changed before the import that reads it.
         fixed = {importer: self._fixed(importer) for importer in {importer for importer, _, _ in found}}
-        return sorted(
-            {(module, name) for importer, module, name in found if importer != module or name not in fixed[module]}
-        )
+        loose = {(module, name) for importer, module, name in found if importer != module or name not in fixed[module]}
+        return sorted(loose - self.ledgers)
+
+    def joined_globals(self) -> list[tuple[str, str]]:
+        """Return those of them that are made by joining texts, which may come from a set."""
+        return [
+            (module, name)
+            for module, name in self.compiled_globals()
+            for node in self._trees[module].body
+            if isinstance(node, ast.Assign | ast.AnnAssign | ast.AugAssign) and name in _stored(node)
+            if "join" in _words(node)
+        ]
+
+    def compiled_texts(self) -> set[tuple[str, str]]:
+        """Return the texts that may name a file on which such a value depends, each with its module."""
+        found = {(module, text) for _, module, part in self._compiled for text in _texts(part)}
+        named = {(module, word) for _, module, part in self._compiled for word in _words(part)}
+        for module, tree in self._trees.items():
+            for node in (node for node in tree.body if isinstance(node, ast.Assign | ast.AnnAssign)):
+                is_path = _words(node) <= {*_stored(node), *_PATH_WORDS} | {w for w in _words(node) if w.isupper()}
+                if is_path and any((module, name) in named for name in _stored(node)):
+                    found |= {(module, text) for text in _texts(node)}
+        return found
 
     def compiled_attributes(self) -> set[str]:
         return {n.attr for _, _, part in self._compiled for n in ast.walk(part) if isinstance(n, ast.Attribute)}

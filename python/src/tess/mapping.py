@@ -125,7 +125,8 @@ def map(
     reading = parcel.Reading(tree, names, chunk_size)
     python = python or ("python3" if software or "image" in options else sys.executable)
     join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
-    sent = options.get("send", [])
+    send = options.get("send") or []
+    sent = [os.fsdecode(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}"}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
@@ -133,8 +134,8 @@ def map(
     given["env"] = {**ALLOCATOR, **HASHING, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     with tempfile.TemporaryDirectory() as folder:
-        classes = parcel.write(Path(folder), fn, reduce, reading)
-        given["send"] = [Path(folder, parcel.NAME), *([sent] if isinstance(sent, str | os.PathLike) else sent)]
+        classes = parcel.write(Path(folder), fn, reduce, reading, sent, repeatable=bool(options.get("key")))
+        given["send"] = [Path(folder, parcel.NAME), *sent]
         task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
     _sent[task.id] = classes
     if "input_task" not in options and task.status()["total"] == 1:

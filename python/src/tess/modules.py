@@ -8,12 +8,17 @@ import os
 import site
 import sys
 import sysconfig
+import threading
+from collections import ChainMap
 from collections.abc import Iterator, Sequence
 from importlib.abc import Loader, MetaPathFinder
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import NamedTuple
+
+_LOCKS = (type(threading.Lock()), type(threading.RLock()))
+_IMPORTS_OWN = {"__builtins__", "__cached__", "__file__", "__loader__", "__path__", "__spec__", "__warningregistry__"}
 
 
 class Source(NamedTuple):
@@ -63,6 +68,11 @@ def own_imported() -> dict[str, ModuleType]:
         and vars(module).get("__name__") == name
         and is_own(name, vars(module).get("__file__"), list(vars(module).get("__path__", [])))
     }
+
+
+def globals_of(module: ModuleType) -> list[tuple[str, object]]:
+    """Leave out what an import makes as well as the caller could."""
+    return [(k, v) for k, v in vars(module).copy().items() if k not in _IMPORTS_OWN and type(v) not in _LOCKS]
 
 
 def _locate(name: str) -> tuple[str | None, list[str]]:
@@ -120,11 +130,22 @@ def mentions(code: CodeType) -> Iterator[tuple[str, bool]]:
             yield from mentions(constant)
 
 
+class _Reordering(ChainMap[str, object]):
+    """A module's globals while it is imported. A joined text that differs only in order becomes the caller's."""
+
+    theirs: dict[str, str]
+
+    def __setitem__(self, name: str, value: object) -> None:
+        is_reordered = type(value) is str and name in self.theirs and sorted(value) == sorted(self.theirs[name])
+        super().__setitem__(name, self.theirs[name] if is_reordered else value)
+
+
 class Importer(MetaPathFinder, Loader):
     """Imports the own modules in a job, before any installed one of the same name."""
 
-    def __init__(self, sources: dict[str, Source]) -> None:
+    def __init__(self, sources: dict[str, Source], joined: dict[str, dict[str, str]]) -> None:
         self._sources = sources
+        self._joined = joined
         self.copies = {name: copy for name in sources if (copy := self._copy(name))}
 
     def _places(self, name: str) -> list[str]:
@@ -152,8 +173,10 @@ class Importer(MetaPathFinder, Loader):
         source = self._sources[module.__name__]
         if source.file:
             linecache.cache[source.file] = (0, None, source.text.splitlines(keepends=True), source.file)
+        names = _Reordering(vars(module))
+        names.theirs = self._joined.get(module.__name__, {})
         try:
-            exec(source.code(), vars(module))
+            exec(source.code(), vars(module), names if names.theirs else None)
         except (Exception, SystemExit) as error:
             if not source.imported:
                 raise

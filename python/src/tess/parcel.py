@@ -35,14 +35,21 @@ class Reading(NamedTuple):
     chunk_size: int | str
 
 
-def write(folder: Path, fn: Callable[..., Any], reduce: Callable[..., Any], reading: Reading) -> dict[str, type]:
-    """Write the application, and return the classes that are in it. The same functions give the same bytes."""
+def write(
+    folder: Path,
+    fn: Callable[..., Any],
+    reduce: Callable[..., Any],
+    reading: Reading,
+    send: list[str],
+    repeatable: bool,
+) -> dict[str, type]:
+    """Write the application, and return the classes that are in it. See sending.dumps."""
     import cloudpickle  # here, so that a program that only calls steps() does not need it
 
     from tess import sending
 
     try:
-        functions, classes = sending.dumps((fn, reduce, reading))
+        functions, classes = sending.dumps((fn, reduce, reading), send, repeatable)
     except (pickle.PicklingError, TypeError) as error:
         raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
     # Tracebacks quote the files that the functions came from.

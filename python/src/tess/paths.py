@@ -36,7 +36,7 @@ class Folders:
         self._sees_working = all(os.path.isfile(file) for file in inside if file)
         self._roots: list[tuple[str, str]] = []
         self._hidden: list[tuple[str, str]] = []  # those of the roots where the job does not see the caller's files
-        self._made: set[str] = set()  # the texts that the job's imports made
+        self._start = os.getcwd()
         for name, copy in copies.items():
             source = sources[name]
             depth = name.count(".") + source.is_package
@@ -58,21 +58,16 @@ class Folders:
         """Tell whether a text has the caller's folder of a module, which the job has elsewhere."""
         return any(home + "/" in text + "/" for home, _ in self._hidden)
 
-    def copy_of(self, text: str) -> str | None:
-        """Return the job's copy of a path in a module's folder that leads nowhere, unless an import here made it."""
-        for home, here in self._hidden:
-            if (text + "/").startswith(home + "/") and text not in self._made:
-                copy = here + text.removeprefix(home)
-                if os.path.exists(copy) and (text == home or not os.path.exists(text)):
-                    return copy
-        return None
+    def copies(self, sent: dict[str, str]) -> dict[str, str]:
+        """Return the job's files and folders by the caller's: those that were sent, and modules' in the software."""
+        installed = {home: here for home, here in self._hidden if here != self._start}
+        return installed | {home: os.path.join(self._start, name) for home, name in sent.items()}
 
     def moved(self, made: Iterable[object], own: Iterable[str]) -> dict[str, str]:
         """Return the paths that the job's imports made, by the caller's ones, where those lead nowhere."""
         found: dict[str, str] = {}
         hidden = set(self._hidden)
-        self._made = set(_texts(made, set(own)) if hidden or self._working else [])
-        for text in self._made:
+        for text in set(_texts(made, set(own)) if hidden or self._working else []):
             found |= {text.replace(here, home): text for home, here in hidden if here in text}
             for home, here in self._working:
                 theirs = home + text.removeprefix(here)

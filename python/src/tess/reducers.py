@@ -2,11 +2,12 @@
 
 import copyreg
 import ctypes
-import importlib
 import operator
 import pickle
 import sys
+import weakref
 from collections.abc import Container
+from contextlib import suppress
 from typing import Any
 
 
@@ -17,6 +18,21 @@ def set_attributes(target: object, attributes: dict[str, object]) -> None:
 
 def _instance(base: Any, kind: type, *arguments: object) -> object:
     return base.__new__(kind, *arguments)
+
+
+def unshared(kind: Any, *arguments: object) -> object | None:
+    """Return what a class's own __new__ makes, unless it fails or anything keeps the object."""
+    with suppress(Exception):
+        made: object = kind.__new__(kind, *arguments)
+        alone = object()
+        if type(made) is kind and sys.getrefcount(made) == sys.getrefcount(alone) and not weakref.getweakrefs(made):
+            return made
+    return None
+
+
+def _set_up_instance(base: Any, kind: type, *arguments: object) -> object:
+    made = unshared(kind, *arguments)
+    return _instance(base, kind, *arguments) if made is None else made
 
 
 def instance(value: object, own: Container[str]) -> Any:
@@ -31,48 +47,10 @@ def instance(value: object, own: Container[str]) -> Any:
     base = next(c for c in makers if c.__module__ not in own)
     written = {name for c in kind.__mro__ if c.__module__ in own for name in vars(c)}
     if written.isdisjoint({"__getnewargs__", "__getnewargs_ex__"}):
-        return (_instance, (base, *reduced[1]), *reduced[2:]) if reduced[0].__name__ == "__newobj__" else None
-    if hasattr(kind.__new__, "cache_info"):  # the job's cache starts empty, and must learn of the object
-        return None
+        make = _set_up_instance if "__getstate__" in written else _instance  # which may omit what __new__ sets up
+        return (make, (base, *reduced[1]), *reduced[2:]) if reduced[0].__name__ == "__newobj__" else None
     if base in (object, dict, list, set) and "__getstate__" not in written:  # the state is all that it has
         return _instance, (base, kind), *reduced[2:]
-    return None
-
-
-def _shared_generator(module: str) -> object:
-    """Return the generator that a module's own functions draw from."""
-    return importlib.import_module(module).shuffle.__self__
-
-
-def _fresh_generator(kind: type, bits: type) -> object:
-    return kind(bits())
-
-
-def _is_from_its_seed(bits: Any) -> bool:
-    """Tell whether a bit generator's state comes from the seed that it records. One that was set does not."""
-    state, first = bits.state["state"], type(bits)(bits._seed_seq).state["state"]
-    same = {key: sys.modules["numpy"].array_equal(state[key], first[key]) for key in state}
-    if stream := {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}.get(type(bits).__name__):  # no draw changes it
-        return bool(same[stream])
-    if not all(same.values()):
-        raise pickle.PicklingError(
-            f"numpy's {type(bits).__name__} generator has no seed, and was either drawn from or given a state: "
-            "give it a seed, or make it inside the function"
-        )
-    return True
-
-
-def generator(value: Any) -> Any:
-    """Give each job numbers of its own from a library's generator, and from one that numpy seeded by itself."""
-    kind = type(value)
-    for name in ("random", "numpy.random") if kind.__name__ in ("Random", "RandomState") else ():
-        if name in sys.modules and value is _shared_generator(name):
-            return _shared_generator, (name,)
-    if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
-        entropy = getattr(value._bit_generator._seed_seq, "entropy", None)
-        is_systems = type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
-        if is_systems and _is_from_its_seed(value._bit_generator):
-            return _fresh_generator, (kind, type(value._bit_generator))
     return None
 
 

@@ -1,12 +1,78 @@
-"""Reads what jobs have pickled, without changing any class that the reader already has."""
+"""Pickles what jobs return, and reads it without changing any class that the reader already has."""
 
 import functools
+import inspect
 import io
 import pickle
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
+import cloudpickle
+
+from tess import modules, reducers, written
 from tess.classes import is_maker
+
+
+class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
+    """Pickle calls __new__ with no arguments, at which a class that keeps its objects gives another one."""
+
+    def __init__(self, file: io.BytesIO) -> None:
+        super().__init__(file)
+        self.apart: set[type] = set()
+        """The classes whose objects are made without their __new__."""
+
+    def reducer_override(self, value: Any) -> Any:
+        kind: Any = type(value)
+        reduced = reducers.instance(value, _own())
+        if not reduced or _gives_arguments(kind):
+            return super().reducer_override(value)
+        if len(reduced[1]) == 2:  # its base and its class, and not a value such as an int's
+            with suppress(Exception):  # from any class's __new__
+                if _is_made_anew(kind) or kind.__new__(kind) is value:
+                    return super().reducer_override(value)
+        self.apart.add(kind)
+        return reduced
+
+
+def _gives_arguments(kind: type) -> bool:
+    own = (c for c in kind.__mro__ if c.__module__ in _own())
+    return any(name in vars(c) for c in own for name in ("__getnewargs__", "__getnewargs_ex__"))
+
+
+@functools.cache
+def _own() -> set[str]:
+    return {*modules.own_imported(), "__main__"}
+
+
+@functools.cache
+def _is_made_anew(kind: type) -> bool:
+    return reducers.unshared(kind) is not None
+
+
+class _KeyChecker(_Writer):
+    """Refuses keys that are told apart by identity, which the copies from two jobs do not share."""
+
+    def __init__(self, kinds: set[type]) -> None:
+        super().__init__(io.BytesIO())
+        self._kinds = kinds
+
+    def persistent_id(self, value: Any) -> None:
+        keys = written.leaves(list(value)) if issubclass(type(value), dict | set | frozenset) else []
+        for kind in self._kinds.intersection(map(type, keys)):
+            raise pickle.PicklingError(
+                f"the result has a {kind.__qualname__} as a key, and its copies would not be equal: "
+                "give the class __getnewargs__, or __eq__ and __hash__"
+            )
+
+
+def dumps(value: object) -> bytes:
+    (writer := _Writer(file := io.BytesIO())).dump(value)
+    if by_identity := {
+        kind for kind in writer.apart if inspect.getattr_static(kind, "__hash__") is vars(object)["__hash__"]
+    }:
+        _KeyChecker(by_identity).dump(value)
+    return file.getvalue()
 
 
 class Reader(pickle.Unpickler):

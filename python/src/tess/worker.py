@@ -13,9 +13,7 @@ from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-import cloudpickle
-
-from tess import parcel, results, sending
+from tess import files, parcel, receiving, results
 from tess.protocol import steps
 
 
@@ -44,7 +42,7 @@ def _report(_kind: object, error: BaseException, trace: TracebackType | None) ->
 
 def _map() -> None:
     folder = Path.cwd()  # which the user's code may leave
-    (fn, reduce, reading), _ = sending.loads(parcel.read("functions"))
+    (fn, reduce, reading), _ = receiving.loads(parcel.read("functions"))
     reader = _Reader(reading)
     for _, output, url, first, last in steps():
         try:
@@ -58,13 +56,15 @@ def _reduce(output: Path, parts: list[Path]) -> None:
     if len(parts) == 1:
         output.write_bytes(parts[0].read_bytes())
     else:
-        (_, reduce, _), classes = sending.loads(parcel.read("functions"))
+        (_, reduce, _), classes = receiving.loads(parcel.read("functions"))
         _write(output, reduce, (value for part in parts for value in results.Reader(part.read_bytes(), classes).load()))
 
 
 def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any]) -> None:
     rest = iter(values)
-    output.write_bytes(cloudpickle.dumps([functools.reduce(reduce, rest, first) for first in rest]))
+    result = results.dumps([functools.reduce(reduce, rest, first) for first in rest])
+    files.check()
+    output.write_bytes(result)
 
 
 class _Reader:

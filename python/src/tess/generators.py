@@ -1,0 +1,134 @@
+"""Random generators: one with a seed starts from the caller's state in every job, and one with none is seeded anew.
+
+Where a generator does not show which it is, the calls that make such generators in the user's code must.
+"""
+
+import ast
+import functools
+import importlib
+import linecache
+import pickle
+import random
+import sys
+from collections.abc import Iterator
+from contextlib import suppress
+from types import ModuleType
+from typing import Any, NoReturn
+
+_UNKNOWN = object()
+
+
+def _shared(module: str) -> object:
+    """Return the generator that a module's own functions draw from."""
+    return importlib.import_module(module).shuffle.__self__
+
+
+def _fresh(kind: type, bits: type) -> object:
+    return kind(bits())
+
+
+def _refuse(what: str) -> NoReturn:
+    raise pickle.PicklingError(
+        f"{what}, so jobs may or may not be meant to draw the same numbers: make it inside the function"
+    )
+
+
+class _Unseeded(random.Random):
+    """It may have had a seed or none, and gives no numbers until the job seeds it."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._has_seed = False
+
+    def seed(self, *arguments: Any, **options: Any) -> None:
+        super().seed(*arguments, **options)
+        self._has_seed = True
+
+    def setstate(self, state: tuple[Any, ...]) -> None:
+        super().setstate(state)
+        self._has_seed = True
+
+    def _check(self) -> None:
+        if not self._has_seed:
+            _refuse("your code does not show whether a random.Random has a seed")
+
+    def random(self) -> float:
+        self._check()
+        return super().random()
+
+    def getrandbits(self, k: int, /) -> int:
+        self._check()
+        return super().getrandbits(k)
+
+
+def _is_from_its_seed(bits: Any) -> bool:
+    """Tell whether a bit generator's state comes from the seed that it records. One that was set does not."""
+    state, first = bits.state["state"], type(bits)(bits._seed_seq).state["state"]
+    same = {key: sys.modules["numpy"].array_equal(state[key], first[key]) for key in state}
+    if stream := {"PCG64": "inc", "PCG64DXSM": "inc", "Philox": "key"}.get(type(bits).__name__):  # no draw changes it
+        return bool(same[stream])
+    if not all(same.values()):
+        _refuse(f"numpy's {type(bits).__name__} generator has no seed, and was either drawn from or given a state")
+    return True
+
+
+def _seed(call: ast.Call, names: dict[str, Any]) -> object:
+    given = [*call.args, *(keyword.value for keyword in call.keywords)]
+    match given:
+        case []:
+            return None
+        case [ast.Constant(value=value), *_]:
+            return value
+        case [ast.Name(id=name), *_] if type(value := names.get(name, _UNKNOWN)) in (int, str, type(None)):
+            return value
+    return _UNKNOWN
+
+
+class Generators:
+    def __init__(self, own: dict[str, ModuleType]) -> None:
+        self._own = own
+
+    def _sources(self) -> Iterator[tuple[str, dict[str, Any]]]:
+        script = vars(sys.modules["__main__"])
+        for names in (script, *map(vars, self._own.values())):
+            yield "".join(linecache.getlines(names.get("__file__") or "")), names
+        yield from ((cell, script) for cell in (script["In"] if "get_ipython" in script else []))
+        if sys.argv[:1] == ["-c"]:
+            yield sys.orig_argv[-len(sys.argv)], script
+
+    @functools.cached_property
+    def _calls(self) -> list[tuple[str, object]]:
+        """Return the name and the seed of each call in the user's code, but for those of the libraries' generators."""
+        found = []
+        for text, names in self._sources():
+            with suppress(SyntaxError):  # in a notebook's cell
+                calls = (node for node in ast.walk(ast.parse(text)) if isinstance(node, ast.Call))
+                found += [(ast.unparse(call.func), _seed(call, names)) for call in calls]
+        return [(name.rpartition(".")[2], seed) for name, seed in found if not name.endswith("random.seed")]
+
+    def _seeds(self, *makers: str) -> set[object]:
+        return {seed for name, seed in self._calls if name in makers}
+
+    def _all_have_seeds(self, *makers: str) -> bool:
+        return bool(seeds := self._seeds(*makers)) and seeds.isdisjoint({None, _UNKNOWN})
+
+    def reduce(self, value: Any) -> Any:
+        """Return how to pickle a generator that must not keep its state, or None."""
+        kind = type(value)
+        for name in ("random", "numpy.random") if kind.__name__ in ("Random", "RandomState") else ():
+            if name in sys.modules and value is _shared(name):
+                return _shared, (name,)
+        if kind is random.Random and not self._all_have_seeds("Random"):
+            has_none = self._seeds("Random") == {None} and not self._seeds("seed", "setstate")
+            return kind if has_none else _Unseeded, ()
+        if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
+            bits = value._bit_generator
+            makers = ("default_rng", "SeedSequence", "RandomState", type(bits).__name__)
+            entropy = getattr(bits._seed_seq, "entropy", None)
+            is_systems = type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
+            if is_systems and entropy not in self._seeds(*makers):
+                if _is_from_its_seed(bits):
+                    return _fresh, (kind, type(bits))
+                if not self._all_have_seeds(*makers):
+                    _refuse(f"your code does not show whether a {makers[-1]} that jumped or got a state had a seed")
+        return None

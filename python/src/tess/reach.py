@@ -1,0 +1,87 @@
+"""What sent code may use, found from its byte code."""
+
+import sys
+from dataclasses import dataclass, field
+from types import CodeType
+from typing import Any
+
+from tess import modules, written
+
+# Code that has one of these names may reach any global of its own module, or of one that it holds.
+_OWN_REFLECTION, _REFLECTION = (
+    {"globals", "eval", "exec"},
+    {"getattr", "hasattr", "vars", "dir", "getmembers", "__dict__"},
+)
+
+
+@dataclass
+class Reach:
+    """What pickled code may use."""
+
+    modules: set[str] = field(default_factory=set)
+    held: set[str] = field(default_factory=set)  # those of them that it has as objects
+    imports: set[str] = field(default_factory=set)  # those that it imports when it runs
+    attributes: set[str] = field(default_factory=set)
+    globals: set[tuple[str, str]] = field(default_factory=set)
+    texts: set[str] = field(default_factory=set)  # its literals
+    classes: dict[int, type] = field(default_factory=dict)  # those that go by value
+    pickles: set[bytes] = field(default_factory=set)
+    packages: set[str] = field(default_factory=set)  # those of its modules, functions and objects
+    paths: set[str] = field(default_factory=set)  # its texts that start with /
+
+    def read(self, code: CodeType, home: str, package: str) -> None:
+        for name in modules.imports(code, package):
+            while name:
+                self.held.add(name)
+                self.imports.add(name)
+                name = name.rpartition(".")[0]
+        mentions = set(modules.mentions(code))
+        texts = {text for text in written.literals(code) if type(text) is str}
+        self.texts |= texts
+        if mentions & {("modules", False), ("modules", True), ("import_module", False), ("import_module", True)}:
+            self.held |= {text for text in texts if text in sys.modules}
+            if ("__name__", True) in mentions or ("__module__", False) in mentions:
+                self.held.add(home)
+        self.modules |= self.held | {home}
+        self.packages |= {name.partition(".")[0] for name in self.held}
+        for name, is_global in mentions:
+            if is_global:
+                self.globals.add((home, name))
+            if not is_global or name in _REFLECTION | _OWN_REFLECTION:
+                self.attributes.add(name)
+
+    def note_texts(self, value: object) -> None:
+        self.texts.update(leaf for leaf in written.leaves(value) if type(leaf) is str)
+
+    def add(self, other: "Reach") -> None:
+        for name, found in vars(other).items():
+            getattr(self, name).update(found)
+
+    def has(self, module: str, name: str, value: object) -> bool:
+        if id(value) in self.classes or (issubclass(type(value), type) and self.has_pickled(module, name)):
+            return True
+        if module == "__main__":
+            return name in self.attributes or name in self.texts
+        # Hooks that an import installs, and format strings, read settings that no sent code names.
+        if module in self.held and (is_plain(value) or name == "__getattr__"):
+            return True
+        if any((module, word) in self.globals for word in (name, *_OWN_REFLECTION)):
+            return True
+        return module in self.held and not self.attributes.isdisjoint({name, *_REFLECTION, *_OWN_REFLECTION})
+
+    def has_pickled(self, *names: str) -> bool:
+        return any(all(name.encode() in data for name in names) for data in self.pickles)
+
+
+def is_constant(value: object) -> bool:
+    if type(value) is tuple:
+        return all(map(is_constant, value))
+    return type(value) in (str, int, float, bool, type(None))
+
+
+def is_plain(value: Any, depth: int = 5) -> bool:
+    """Tell numbers and texts, and the usual collections of them."""
+    if type(value) in (dict, list, set, frozenset, tuple):
+        items = [*value, *value.values()] if type(value) is dict else value
+        return depth > 0 and all(is_plain(item, depth - 1) for item in items)
+    return is_constant(value)

@@ -1,0 +1,200 @@
+"""Sets up in a job what sending.dumps has written, and fails where the job cannot be like the caller."""
+
+import functools
+import importlib
+import io
+import os
+import pickle
+import random
+import sys
+from contextlib import suppress
+from pathlib import PosixPath
+from types import FunctionType, ModuleType
+from typing import Any
+
+from tess import classes, files, modules
+from tess.absent import Absent, Unsendable, absent_for, installed_module
+from tess.modules import globals_of
+from tess.paths import Folders
+from tess.pickler import Pickler, begin_class
+from tess.reach import Reach
+from tess.reducers import set_attributes
+
+_kept: list[object] = []  # subclasses, which their base does not keep alive
+
+
+class _Unpickler(pickle.Unpickler):
+    def __init__(self, data: bytes) -> None:
+        super().__init__(io.BytesIO(data))
+        self._sets: dict[int, object] = {}
+        self.adopter = classes.Adopter()
+        self.moved: dict[str, str] = {}
+        """The job's paths, by the caller's."""
+        self.follows = False
+        """Whether what is being loaded gets the job's."""
+        self.is_ambiguous = False
+        """Whether the code may mix the job's paths with the caller's, or open one without Python."""
+        self.withheld: dict[int, tuple[str, object]] = {}
+        """The caller's paths, by the ids of what stands for them."""
+
+    def _moved(self, text: str) -> object:
+        if self.follows:
+            return self.moved[text]
+        if not self.is_ambiguous:
+            return text
+        absent = absent_for(
+            f"an import made the path {text} where tess.map was called, and makes {self.moved[text]} in the job, "
+            "and either may be meant: build it inside the function, or import its module there"
+        )
+        self.withheld[id(absent)] = text, absent
+        return absent
+
+    def persistent_load(self, written: Any) -> object:
+        if type(written) is not list:
+            return self._moved(written) if type(written) is str and written in self.moved else written
+        serial, *made = written
+        if made:
+            self._sets[serial] = made[0](*made[1:])
+        return self._sets[serial]
+
+    def find_class(self, module: str, name: str) -> Any:
+        if type(absent := installed_module(module)) is Absent:
+            return absent
+        found = super().find_class(module, name)
+        if module.startswith("cloudpickle.") and name == "_class_setstate":
+            return functools.partial(self.adopter.finish, found)
+        return self.adopter.begin if found is begin_class else found
+
+
+def _import(names: list[str], environment: dict[str, str], folders: Folders) -> dict[tuple[str, str], object]:
+    """Import own modules, and return the globals that this made."""
+    arguments, folder = sys.argv[:], os.getcwd()
+    environment = {name: text for name, text in environment.items() if name not in os.environ}
+    paths = {name: environment.pop(name) for name, text in environment.copy().items() if folders.is_hidden(text)}
+    os.environ.update(environment)
+    for name in names:
+        importlib.import_module(name)
+    sys.argv[:] = arguments
+    if not folders.is_working(os.getcwd()):  # the caller did not stay where an import went
+        os.chdir(folder)
+    os.environ.update(environment)
+    for name, text in paths.items():
+        if text not in folders.at_home(os.environ.get(name, "")):
+            raise RuntimeError(f"the variable {name} has the path {text}, which the job cannot see: give it in env=")
+    random.seed()  # or a seed at a module's top would give every job the same numbers
+    if "numpy.random" in sys.modules:
+        sys.modules["numpy.random"].seed()
+    return {
+        (name, key): item
+        for name in names
+        for key, item in globals_of(sys.modules[name])
+        if not key.startswith("__") and not issubclass(type(item), ModuleType)
+    }
+
+
+def _supersede(module: str, made: Any, sent: object) -> None:
+    """Give the caller's values, or none, to an object that an import here may have handed to an installed package."""
+    if issubclass(type(made), type) and made.__module__ == module:
+        for key, item in vars(made).copy().items():
+            if not key.startswith("_") and not callable(item) and not hasattr(type(item), "__get__"):
+                with suppress(AttributeError, TypeError):  # as an Enum's members are fixed
+                    setattr(made, key, sent if issubclass(type(sent), Absent) else getattr(sent, key))
+    elif type(made) is type(sent) is FunctionType and made.__module__ == module:
+        set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
+
+
+def _same(made: Any, sent: Any, folders: Folders, withheld: dict[int, tuple[str, object]]) -> bool:
+    if id(sent) in withheld:
+        return withheld[id(sent)][0] in folders.at_home(str(made))
+    if type(made) is type(sent) and type(made) in (str, PosixPath):
+        return not folders.at_home(str(made)).isdisjoint(folders.at_home(str(sent)))
+    if type(made) is type(sent) and type(made) in (list, tuple) and len(made) == len(sent):
+        return all(_same(*pair, folders, withheld) for pair in zip(made, sent, strict=True))
+    if type(made) is type(sent) is dict and made.keys() == sent.keys():
+        return all(_same(made[key], sent[key], folders, withheld) for key in made)
+    with suppress(Exception):  # from any class's __eq__, as an array's
+        if (type(made) is type(sent) or type(made) in (set, frozenset)) and made == sent:
+            return True
+    with suppress(Exception):  # from any class's __reduce__
+        outs = io.BytesIO(), io.BytesIO()
+        for out, value in zip(outs, (made, sent), strict=True):
+            Pickler(out, {}, Reach()).dump(value)
+        return outs[0].getvalue() == outs[1].getvalue()
+    return False
+
+
+def _look_up(values: dict[tuple[str, str], Any], name: str, key: str, *attribute: str) -> object:
+    value = values.get((name, key))
+    return getattr(value, attribute[0], None) if attribute else value
+
+
+def loads(data: bytes) -> tuple[Any, dict[str, type]]:
+    """Set up the own modules in this process, and return the value and the classes that came with it."""
+    unpickler = _Unpickler(data)
+    sources, imported, working, environment = unpickler.load()
+    script, late, compiled, ledgers, joined, needed, count = unpickler.load()
+    listed, send, is_native, locates = unpickler.load()
+    unpickler.is_ambiguous = is_native or locates
+    view = files.View() if listed else None  # before an import binds a function that it replaces
+    sys.meta_path.insert(0, importer := modules.Importer(sources, joined))
+    folders = Folders(sources, importer.copies, working)
+    lacking = [
+        n
+        for n, digest in needed.items()
+        if files.digest_near(importer.copies.get(n[0], sources[n[0]].file), n[1]) != digest
+    ]
+    made = {names: item for names, item in _import(imported, environment, folders).items() if names not in ledgers}
+    declared = {names: _look_up(made, *names) for names in compiled if names[:2] in made}
+    unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
+    if view:
+        view.show(listed, folders.copies(send))
+    sent: dict[tuple[str, str], Any] = {}
+    contents: list[tuple[Any, Any]] = []
+    for _ in range(count):
+        name, key = unpickler.load()
+        unpickler.follows = name in late
+        if type(item := unpickler.load()) is Unsendable:
+            item = item.absent(made.get((name, key)))
+        elif is_native and view and type(item) in (str, PosixPath) and view.only_shows(text := str(item)):
+            item = absent_for(
+                f"{name}.{key} is the caller's path {text}, which compiled code cannot open in the job: "
+                "use the file's relative name, or build the path from __file__ where it is used"
+            )
+            unpickler.withheld[id(item)] = text, item
+        vars(sys.modules[name])[key] = sent[name, key] = item
+        if type(item) in (list, dict, set):
+            contents.append((item, item.copy()))
+    unpickler.follows = False
+    (value, behaviors), subclasses = unpickler.load()
+    for item, content in contents:  # an object may have registered itself again as it was made
+        if len(item) != len(content):
+            item.clear()
+            (item.extend if type(item) is list else item.update)(content)
+    for name, key in (*made, *(("__main__", key) for key in script)):
+        if (name, key) not in sent:
+            sent[name, key] = absent_for(f"{name}.{key} was not sent to the job, since no code that was sent names it")
+    for (name, key), item in sent.items():
+        vars(sys.modules[name])[key] = item
+    for names, item in declared.items():
+        is_known = id(theirs := sent[names[:2]]) in unpickler.withheld or not issubclass(type(theirs), Absent)
+        if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld):
+            raise RuntimeError(
+                f"{'.'.join(names)} goes into C++ or a package's settings at import, and the job's import gave it "
+                "another value than the caller's: hand it over inside the function, put what the import reads in "
+                "send= or env=, or sort a set that it is made from"
+            )
+    for name, text in lacking:
+        raise RuntimeError(
+            f"the file {text} decides what the import of {name} gives to C++ or to a package, and the job has "
+            "another or none: put it in send=, with the module if it is found beside that"
+        )
+    adopted = set(map(id, unpickler.adopter.classes.values()))
+    for (name, key), item in made.items():
+        if id(item) not in adopted:
+            _supersede(name, item, sent[name, key])
+    if subclasses:
+        classes.match_subclasses(subclasses)
+    if behaviors:
+        importlib.import_module("awkward").behavior.update(behaviors)
+    _kept.append(subclasses)
+    return value, unpickler.adopter.classes
