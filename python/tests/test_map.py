@@ -128,10 +128,19 @@ def test_over_another_tasks_outputs():
     assert tess.map(numbers, input_task=copies, glob="*.root", columns="number").result() == EVERY
 
 
-def test_a_reclaim_changes_nothing(own_grid):
+@pytest.fixture
+def port():
+    """An address that stays taken after its server has closed, so that no other program comes to answer there."""
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        yield holder.getsockname()
+
+
+def test_a_reclaim_changes_nothing(own_grid, port):
     """The function stops at one range until the pilot that runs it has been killed."""
     pilots = [p for p in json.loads((own_grid / "processes.json").read_text()) if p["role"] == "pilot"]
-    with socket.create_server(("127.0.0.1", 0)) as server:
+    with socket.create_server(port) as server:
         address = server.getsockname()
 
         def halting(events):
