@@ -77,7 +77,7 @@ type MemberStanding struct {
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"` // index of the last entry in its state
 	LogBytes      uint64                 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
 	Peers         map[string]string      `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the members it knows of: addresses by name
-	StoresReached uint32                 `protobuf:"varint,9,opt,name=stores_reached,json=storesReached,proto3" json:"stores_reached,omitempty"`                                     // if the request asked
+	StoresReached *uint32                `protobuf:"varint,9,opt,name=stores_reached,json=storesReached,proto3,oneof" json:"stores_reached,omitempty"`                               // if the request asked; release 0.5 never says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,8 +169,8 @@ func (x *MemberStanding) GetPeers() map[string]string {
 }
 
 func (x *MemberStanding) GetStoresReached() uint32 {
-	if x != nil {
-		return x.StoresReached
+	if x != nil && x.StoresReached != nil {
+		return *x.StoresReached
 	}
 	return 0
 }
@@ -261,7 +261,7 @@ const file_api_quorum_proto_rawDesc = "" +
 	"\n" +
 	"\x10api/quorum.proto\x12\atess.v1\"4\n" +
 	"\x0fStandingRequest\x12!\n" +
-	"\fcount_stores\x18\x01 \x01(\bR\vcountStores\"\xd2\x02\n" +
+	"\fcount_stores\x18\x01 \x01(\bR\vcountStores\"\xea\x02\n" +
 	"\x0eMemberStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -270,12 +270,13 @@ const file_api_quorum_proto_rawDesc = "" +
 	"\x04term\x18\x05 \x01(\x04R\x04term\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x1b\n" +
 	"\tlog_bytes\x18\a \x01(\x04R\blogBytes\x128\n" +
-	"\x05peers\x18\b \x03(\v2\".tess.v1.MemberStanding.PeersEntryR\x05peers\x12%\n" +
-	"\x0estores_reached\x18\t \x01(\rR\rstoresReached\x1a8\n" +
+	"\x05peers\x18\b \x03(\v2\".tess.v1.MemberStanding.PeersEntryR\x05peers\x12*\n" +
+	"\x0estores_reached\x18\t \x01(\rH\x00R\rstoresReached\x88\x01\x01\x1a8\n" +
 	"\n" +
 	"PeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"(\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
+	"\x0f_stores_reached\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
 	"\x13DeclareLostResponse2\x91\x01\n" +
@@ -321,6 +322,7 @@ func file_api_quorum_proto_init() {
 	if File_api_quorum_proto != nil {
 		return
 	}
+	file_api_quorum_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,11 +1,13 @@
-# A leader that is low on disk never hands over to a 0.5.0 member
+# A leader that was low on disk never handed over to a 0.5.0 member
 
 **Found by** an independent model tester of the fixes; the fix of 1402 caused it.
 
 **How it showed.** The one upgraded matchmaker led with 7% free. Every submission was refused, though both others had room.
 
-**Cause.** `matchmaker/evidence.go` counts no stores for a member that does not say how many it reaches, and `reach.go` takes that for being cut off.
+**Cause.** `matchmaker/evidence.go` counted no stores for a member that did not say how many it reached, and `reach.go` took that for being cut off.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. A member that does not say should count as unknown. It ends once the others are upgraded.
+**Fix.** A member that answers without a count is untold. It falls short of nobody, and is no reason to hand over for want of stores.
 
-**Test.** `known-issues/1562-low-leader-keeps-lead-mid-upgrade.py`, which is expected to fail.
+**Test.** `TestAMemberThatCannotCountStoresIsNotTakenToReachNone`.
+
+**Cost.** The lead may go to an old member that is cut off from stores, as in 0.5.0.

@@ -88,11 +88,14 @@ func (o *overview) standing(ctx context.Context, member *api.Node, req *api.Stan
 	return api.NewQuorumClient(client, "https://"+member.Address).Standing(ctx, req)
 }
 
-// storesReachedBy is 0 for a member that does not say.
+// storesReachedBy is 0 for a member that does not answer, and untold for one of an older release.
 func (o *overview) storesReachedBy(ctx context.Context, member *api.Node) uint32 {
 	ctx, cancel := context.WithTimeout(ctx, 2*askWait)
 	defer cancel()
-	standing, _ := o.standing(ctx, member, &api.StandingRequest{CountStores: true})
+	standing, err := o.standing(ctx, member, &api.StandingRequest{CountStores: true})
+	if err == nil && standing.StoresReached == nil {
+		return untold
+	}
 	return standing.GetStoresReached()
 }
 

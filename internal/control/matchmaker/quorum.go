@@ -109,7 +109,7 @@ func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.Me
 		standing.Peers[m.Name] = m.Address
 	}
 	if req.GetCountStores() {
-		standing.StoresReached = storesReached(ctx, q.node.Directory(), q.toStores)
+		standing.StoresReached = new(storesReached(ctx, q.node.Directory(), q.toStores))
 	}
 	return standing, nil
 }

@@ -2,14 +2,17 @@ package matchmaker
 
 import (
 	"context"
+	"math"
 	"net/http"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
 )
+
+// untold is the count of a member that cannot say. It falls short of no other, and is no reason to give it the lead.
+const untold = math.MaxUint32
 
 // storesReached counts the stores that answer this member.
 func storesReached(ctx context.Context, d *api.Directory, toStores http.RoundTripper) uint32 {
@@ -84,14 +87,13 @@ func (r reach) fallsShort(ctx context.Context) (names []string) {
 func (r reach) yield(ctx context.Context, d *api.Directory) {
 	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
 	counts, own := r.survey(ctx, members)
-	if slices.Max(append(counts, own)) == own {
-		return
-	}
 	var avoid []string
 	for i, m := range members {
-		if counts[i] <= own || m.GetDraining() {
+		if counts[i] <= own || counts[i] == untold || m.GetDraining() {
 			avoid = append(avoid, m.GetName())
 		}
 	}
-	r.handOver(ctx, avoid...)
+	if len(avoid) < len(members) {
+		r.handOver(ctx, avoid...)
+	}
 }

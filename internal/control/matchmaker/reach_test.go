@@ -24,6 +24,7 @@ func TestALeaderYieldsOnlyToOneThatReachesStoresThatItNeeds(t *testing.T) {
 		"cut off from two":    {map[string]uint32{"a": 1, "b": 3, "c": 3}, time.Hour, []string{"a"}},
 		"cut off from one":    {map[string]uint32{"a": 2, "b": 3, "c": 3}, time.Hour, nil},
 		"cut off for a while": {map[string]uint32{"a": 0, "b": 3, "c": 3}, 50 * time.Second, nil},
+		"the others are old":  {map[string]uint32{"a": 1, "b": untold, "c": untold}, time.Hour, nil},
 		"the stores are down": {map[string]uint32{"a": 1, "b": 1, "c": 1}, time.Hour, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
