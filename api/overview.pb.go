@@ -369,8 +369,9 @@ type SiteState struct {
 	CoresBusy     uint32                 `protobuf:"varint,5,opt,name=cores_busy,json=coresBusy,proto3" json:"cores_busy,omitempty"`
 	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	Draining      bool                   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
-	Unisolated    uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                       // of its pilots, those that cannot isolate jobs
-	Versions      map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many of its pilots run each
+	Unisolated    uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                                             // of its pilots, those that cannot isolate jobs
+	Versions      map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                       // how many of its pilots run each
+	BusyPilots    map[string]uint32      `protobuf:"bytes,23,rep,name=busy_pilots,json=busyPilots,proto3" json:"busy_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // those that have a job, by the region whose relays they use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +465,13 @@ func (x *SiteState) GetUnisolated() uint32 {
 func (x *SiteState) GetVersions() map[string]uint32 {
 	if x != nil {
 		return x.Versions
+	}
+	return nil
+}
+
+func (x *SiteState) GetBusyPilots() map[string]uint32 {
+	if x != nil {
+		return x.BusyPilots
 	}
 	return nil
 }
@@ -565,7 +573,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.tess.v1.TrafficR\x05value:\x028\x01\"O\n" +
 	"\aTraffic\x12!\n" +
 	"\forigin_bytes\x18\x01 \x01(\x03R\voriginBytes\x12!\n" +
-	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xd5\x02\n" +
+	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xd9\x03\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -578,8 +586,13 @@ const file_api_overview_proto_rawDesc = "" +
 	"\n" +
 	"unisolated\x18\x15 \x01(\rR\n" +
 	"unisolated\x12<\n" +
-	"\bversions\x18\x16 \x03(\v2 .tess.v1.SiteState.VersionsEntryR\bversions\x1a;\n" +
+	"\bversions\x18\x16 \x03(\v2 .tess.v1.SiteState.VersionsEntryR\bversions\x12C\n" +
+	"\vbusy_pilots\x18\x17 \x03(\v2\".tess.v1.SiteState.BusyPilotsEntryR\n" +
+	"busyPilots\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a=\n" +
+	"\x0fBusyPilotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
 	"\tNodeState\x12!\n" +
@@ -603,7 +616,7 @@ func file_api_overview_proto_rawDescGZIP() []byte {
 	return file_api_overview_proto_rawDescData
 }
 
-var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_overview_proto_goTypes = []any{
 	(*GridRequest)(nil), // 0: tess.v1.GridRequest
 	(*GridState)(nil),   // 1: tess.v1.GridState
@@ -613,8 +626,9 @@ var file_api_overview_proto_goTypes = []any{
 	(*NodeState)(nil),   // 5: tess.v1.NodeState
 	nil,                 // 6: tess.v1.RegionState.CachesEntry
 	nil,                 // 7: tess.v1.SiteState.VersionsEntry
-	(*Node)(nil),        // 8: tess.v1.Node
-	(*NodeStatus)(nil),  // 9: tess.v1.NodeStatus
+	nil,                 // 8: tess.v1.SiteState.BusyPilotsEntry
+	(*Node)(nil),        // 9: tess.v1.Node
+	(*NodeStatus)(nil),  // 10: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
@@ -622,18 +636,19 @@ var file_api_overview_proto_depIdxs = []int32{
 	5,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
 	6,  // 3: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
 	7,  // 4: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	8,  // 5: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	9,  // 6: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	3,  // 7: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
-	0,  // 8: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	0,  // 9: tess.v1.Copies.Check:input_type -> tess.v1.GridRequest
-	1,  // 10: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	1,  // 11: tess.v1.Copies.Check:output_type -> tess.v1.GridState
-	10, // [10:12] is the sub-list for method output_type
-	8,  // [8:10] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 5: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
+	9,  // 6: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	10, // 7: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3,  // 8: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0,  // 9: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	0,  // 10: tess.v1.Copies.Check:input_type -> tess.v1.GridRequest
+	1,  // 11: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	1,  // 12: tess.v1.Copies.Check:output_type -> tess.v1.GridState
+	11, // [11:13] is the sub-list for method output_type
+	9,  // [9:11] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -648,7 +663,7 @@ func file_api_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_overview_proto_rawDesc), len(file_api_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

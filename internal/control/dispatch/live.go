@@ -61,7 +61,7 @@ func (r *reconciler) live() *api.GridState {
 		at := r.site(site.GetName())
 		t := at.tally
 		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
-		site.Pilots, site.Cores, site.CoresBusy = t.pilots, t.cores, t.computing+t.stalled
+		site.Pilots, site.Cores, site.CoresBusy, site.BusyPilots = t.pilots, t.cores, t.computing+t.stalled, maps.Clone(at.busy)
 		if region := regions[site.GetRegion()]; region != nil {
 			region.Pilots, region.Cores = region.Pilots+t.pilots, region.Cores+t.cores
 			region.CoresComputing, region.CoresStalled = region.CoresComputing+t.computing, region.CoresStalled+t.stalled
@@ -76,7 +76,7 @@ func (r *reconciler) live() *api.GridState {
 }
 
 // A tally counts pilots and their cores. Sites keep a running one, so that a look at the grid scans nothing.
-type tally struct{ pilots, unisolated, cores, computing, stalled uint32 }
+type tally struct{ pilots, busy, unisolated, cores, computing, stalled uint32 }
 
 // recount brings p's part of its site's tally up to date.
 func (r *reconciler) recount(p *pilot) {
@@ -87,6 +87,7 @@ func (r *reconciler) recount(p *pilot) {
 			now.unisolated = 1
 		}
 		for _, a := range p.attempts {
+			now.busy = 1
 			switch {
 			case a.ending || a.phase == api.Held_PHASE_UPLOADING:
 			case a.stalled:
@@ -100,6 +101,11 @@ func (r *reconciler) recount(p *pilot) {
 	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
 	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
 	sum.unisolated, p.tally = sum.unisolated+now.unisolated-was.unisolated, now
+	if now.busy != was.busy {
+		if p.site.busy[p.region] += now.busy - was.busy; p.site.busy[p.region] == 0 {
+			delete(p.site.busy, p.region)
+		}
+	}
 	if now.pilots != was.pilots {
 		if was.pilots == 0 {
 			p.version = fmt.Sprintf("%.40s", cmp.Or(p.request.GetMachine().GetVersion(), "unknown"))

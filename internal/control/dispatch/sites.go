@@ -21,6 +21,7 @@ type site struct {
 	factories    map[string]*factory
 	pilots       map[string]*pilot // the newest incarnation of each name
 	versions     map[string]uint32 // of the pilots in its tally
+	busy         map[string]uint32 // those of them that have an attempt, by their region
 	draining     bool
 	tags         map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
@@ -29,7 +30,7 @@ func (r *reconciler) site(name string) *site {
 	if r.sites[name] == nil {
 		r.sites[name] = &site{
 			name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{},
-			versions: map[string]uint32{}, tags: map[string]map[uint64]bool{},
+			versions: map[string]uint32{}, busy: map[string]uint32{}, tags: map[string]map[uint64]bool{},
 		}
 		r.sites[name].follow(r.dir)
 	}

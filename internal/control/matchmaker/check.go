@@ -3,6 +3,7 @@ package matchmaker
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -200,29 +201,36 @@ func hasStandIn(state *api.GridState, n *api.Node) bool {
 
 // unserved names the sites that lend, and whose region has no cache or is about to lose its last relay.
 // A last cache may be drained, since that is how it hands its saves over before it is replaced.
+// A site that was drained or moved still needs the relays through which its jobs run.
 func unserved(state *api.GridState) (texts []string) {
 	for _, site := range state.Sites {
-		if site.Pilots == 0 || site.Draining || site.Region == "" {
-			continue
-		}
-		var caches, leaving, staying int
-		for _, n := range state.Nodes {
-			switch {
-			case n.Node.Region != site.Region:
-			case n.Node.Role == api.Role_ROLE_CACHE:
-				caches++
-			case n.Node.Role == api.Role_ROLE_RELAY && n.Node.Draining:
-				leaving++
-			case n.Node.Role == api.Role_ROLE_RELAY && n.Up:
-				staying++
-			}
-		}
-		if caches == 0 {
+		lends := site.Pilots > 0 && !site.Draining && site.Region != ""
+		isCache := func(n *api.NodeState) bool { return n.Node.Role == api.Role_ROLE_CACHE && n.Node.Region == site.Region }
+		if lends && !slices.ContainsFunc(state.Nodes, isCache) {
 			texts = append(texts, fmt.Sprintf("site %s has pilots, and region %s has no cache: add one, or drain the site", site.Name, site.Region))
 		}
-		if leaving > 0 && staying == 0 {
+		if lends && losesRelays(state, site.Region) {
 			texts = append(texts, fmt.Sprintf("site %s has pilots, and region %s has no relay that is up and not draining: add one, or drain the site", site.Name, site.Region))
+		}
+		for _, region := range slices.Sorted(maps.Keys(site.BusyPilots)) {
+			if (!lends || region != site.Region) && losesRelays(state, region) {
+				texts = append(texts, fmt.Sprintf("site %s still runs jobs through region %s, which has no relay that is up and not draining: let them end", site.Name, region))
+			}
 		}
 	}
 	return texts
+}
+
+// losesRelays reports whether a region has a relay that is draining, and none that stays and is up.
+func losesRelays(state *api.GridState, region string) (leaving bool) {
+	for _, n := range state.Nodes {
+		switch {
+		case n.Node.Region != region || n.Node.Role != api.Role_ROLE_RELAY:
+		case n.Node.Draining:
+			leaving = true
+		case n.Up:
+			return false
+		}
+	}
+	return leaving
 }

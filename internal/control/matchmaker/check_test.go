@@ -76,7 +76,15 @@ func TestASiteThatLendsNeedsACacheAndARelayThatStays(t *testing.T) {
 		"cache is elsewhere": {func(s *api.GridState) { s.Nodes[cache].Node.Region = "us" }, 1},
 		"last relay drains":  {func(s *api.GridState) { s.Nodes[relay].Node.Draining = true }, 1},
 		"site drains too":    {func(s *api.GridState) { s.Nodes[relay].Node.Draining, s.Sites[0].Draining = true, true }, 0},
-		"no pilots":          {func(s *api.GridState) { s.Nodes, s.Sites[0].Pilots = nil, 0 }, 0},
+		"a drained site's job runs": {func(s *api.GridState) {
+			s.Nodes[relay].Node.Draining, s.Sites[0].Draining, s.Sites[0].BusyPilots = true, true, map[string]uint32{"eu": 1}
+		}, 1},
+		"a moved site's job runs": {func(s *api.GridState) {
+			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_RELAY, Region: "us", Draining: true}, Up: true})
+			s.Sites[0].BusyPilots = map[string]uint32{"us": 1}
+		}, 1},
+		"a drained site's job keeps its relay": {func(s *api.GridState) { s.Sites[0].Draining, s.Sites[0].BusyPilots = true, map[string]uint32{"eu": 1} }, 0},
+		"no pilots":                            {func(s *api.GridState) { s.Nodes, s.Sites[0].Pilots = nil, 0 }, 0},
 		"one of two drains": {func(s *api.GridState) {
 			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_RELAY, Region: "eu", Draining: true}})
 		}, 0},
