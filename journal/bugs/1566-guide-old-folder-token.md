@@ -6,7 +6,7 @@
 
 **Cause.** That token is refused on purpose away from the successor's address.
 
-**Fix.** The guide says to issue a new token. The server's message still says "revoked or banned", and not the refusal's own cause.
+**Fix.** The guide says to issue a new token. The server's message gives the cause of the join token's refusal, before that of the folder's own.
 
 **Test.** `TestANewTokenBringsBackAnOldFolder` has both cases.
 

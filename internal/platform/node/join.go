@@ -38,6 +38,8 @@ func (n *Node) join(ctx context.Context) error {
 			n.Log.Warn("the join token is refused, so the folder's own stays in use", "error", refusal)
 		case !dial.Final(refusal) || connect.CodeOf(err) == connect.CodeUnauthenticated:
 			err = refusal
+		case req.Fallback:
+			err = fmt.Errorf("the join token is refused (%s), and so is the folder's own: %w", refusal.Error(), err)
 		}
 	}
 	if err != nil {

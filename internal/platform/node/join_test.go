@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,21 +61,21 @@ func TestANewTokenBringsBackAnOldFolder(t *testing.T) {
 	successor := start(t.TempDir(), present)
 	stop := serve(successor)
 	g.Settle()
-	staysOut := func(token, which string) {
+	staysOut := func(token, which, cause string) {
 		t.Helper()
 		replaced := start(old.Dir, token)
 		defer replaced.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		if err := replaced.Serve(ctx); connect.CodeOf(err) != connect.CodePermissionDenied {
+		if err := replaced.Serve(ctx); connect.CodeOf(err) != connect.CodePermissionDenied || !strings.Contains(err.Error(), cause) {
 			t.Fatalf("with %s, a replaced server got %v", which, err)
 		}
 	}
 	later := invite(t, g, store, g.Matchmaker.Address)
-	staysOut(later, "a new token while its successor runs")
+	staysOut(later, "a new token while its successor runs", "is running at")
 	stop()
-	staysOut(spare, "an earlier token than its successor's")
-	staysOut(present, "its successor's token")
+	staysOut(spare, "an earlier token than its successor's", "a later token")
+	staysOut(present, "its successor's token", "issue a new one")
 
 	// The old disk is put into the successor's machine.
 	back := need(node.Start(t.Context(), store.Role, node.Options{Dir: old.Dir, Join: present, Listen: successor.Address}))
