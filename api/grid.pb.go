@@ -1498,6 +1498,7 @@ type EnterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pilot         string                 `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"`                           // unique within the site
 	AllCaches     bool                   `protobuf:"varint,2,opt,name=all_caches,json=allCaches,proto3" json:"all_caches,omitempty"` // for a gateway or a pilot: list other regions' caches too, since checkpoints follow their jobs
+	AllRelays     bool                   `protobuf:"varint,3,opt,name=all_relays,json=allRelays,proto3" json:"all_relays,omitempty"` // for a gateway: and their relays, since a moved site's pilots finish their jobs through those that they have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1542,6 +1543,13 @@ func (x *EnterRequest) GetPilot() string {
 func (x *EnterRequest) GetAllCaches() bool {
 	if x != nil {
 		return x.AllCaches
+	}
+	return false
+}
+
+func (x *EnterRequest) GetAllRelays() bool {
+	if x != nil {
+		return x.AllRelays
 	}
 	return false
 }
@@ -2070,6 +2078,7 @@ type Person struct {
 	Issuer        string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	LinkOrder     uint64                 `protobuf:"varint,4,opt,name=link_order,json=linkOrder,proto3" json:"link_order,omitempty"` // higher for each later link to the account; 0 if a login took it, or release 0.5 linked it
+	Unused        bool                   `protobuf:"varint,5,opt,name=unused,proto3" json:"unused,omitempty"`                        // an admin linked it, and the account has never logged in under it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2130,6 +2139,13 @@ func (x *Person) GetLinkOrder() uint64 {
 		return x.LinkOrder
 	}
 	return 0
+}
+
+func (x *Person) GetUnused() bool {
+	if x != nil {
+		return x.Unused
+	}
+	return false
 }
 
 type DrainSiteRequest struct {
@@ -2670,11 +2686,13 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
 	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"A\n" +
 	"\rWatchResponse\x120\n" +
-	"\tdirectory\x18\x01 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"C\n" +
+	"\tdirectory\x18\x01 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"b\n" +
 	"\fEnterRequest\x12\x14\n" +
 	"\x05pilot\x18\x01 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
-	"all_caches\x18\x02 \x01(\bR\tallCaches\"\x87\x01\n" +
+	"all_caches\x18\x02 \x01(\bR\tallCaches\x12\x1d\n" +
+	"\n" +
+	"all_relays\x18\x03 \x01(\bR\tallRelays\"\x87\x01\n" +
 	"\rEnterResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
@@ -2708,13 +2726,14 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tissued_ms\x18\x02 \x01(\x03R\bissuedMs\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\tR\bissuedBy\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\rR\x05keyId\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"m\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"\x85\x01\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +
-	"link_order\x18\x04 \x01(\x04R\tlinkOrder\">\n" +
+	"link_order\x18\x04 \x01(\x04R\tlinkOrder\x12\x16\n" +
+	"\x06unused\x18\x05 \x01(\bR\x06unused\">\n" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\bR\x06resume\"\x13\n" +

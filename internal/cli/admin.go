@@ -44,10 +44,7 @@ func newInitCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cfg, err := matchmaker.AdminConfig(state, []string{address})
-			if err != nil {
-				return err
-			}
+			cfg := matchmaker.AdminConfig(state, []string{address})
 			if err := cfg.Save(out); err != nil {
 				return err
 			}

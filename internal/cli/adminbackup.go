@@ -111,10 +111,7 @@ func newRestoreCommand() *cobra.Command {
 				return fmt.Errorf("restore %s: %w", args[0], err)
 			}
 			if out != "" {
-				cfg, err := matchmaker.AdminConfig(state, api.Addresses(state.Directory.Servers(api.Role_ROLE_MATCHMAKER, "")))
-				if err != nil {
-					return err
-				}
+				cfg := matchmaker.AdminConfig(state, api.Addresses(state.Directory.Servers(api.Role_ROLE_MATCHMAKER, "")))
 				if err := cfg.Save(out); err != nil {
 					return err
 				}
@@ -128,7 +125,7 @@ func newRestoreCommand() *cobra.Command {
 	f.StringVar(&dir, "dir", "", "the matchmaker's new `folder`")
 	f.StringVar(&address, "address", "", "the `HOST:PORT` at which others will reach it; running nodes know only the old matchmakers'")
 	f.StringVar(&name, "name", "matchmaker-0", "its name")
-	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`; old ones stay valid")
+	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`; needed if the key was rotated since the backup")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
 	return cmd
 }

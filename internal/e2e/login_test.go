@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-jose/go-jose/v4"
 
+	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
@@ -168,6 +169,20 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	for _, name := range []string{"alice", "carol", "asmith", "alice"} {
 		g.Run("admin", "link", name, "6")
 		expect(login("six.yaml", account("6", "asmith")), "Logged in as "+name)
+	}
+
+	// A link that was undone before anybody used it shares no ban. One that was used does.
+	expect(login("dan.yaml", account("7", "dan")), "Logged in as dan")
+	g.Run("admin", "token", "issue", "user", "erin", "--save", "erin.yaml")
+	g.Run("admin", "link", "erin", "7")
+	g.Run("admin", "link", "dan", "7")
+	g.Run("admin", "ban", "erin")
+	expect(login("dan.yaml", account("7", "dan")), "Logged in as dan")
+	g.Run("admin", "unban", "erin")
+	g.Run("admin", "ban", "dan")
+	g.Run("admin", "ban", "asmith")
+	if banned := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetBanned(); strings.Join(banned, " ") != "alice asmith carol dan" {
+		t.Errorf("%q are banned", banned)
 	}
 
 	configure(`client_secret: shared, scopes: [org.cilogon.userinfo], allow_groups: ["CO:COU:eic:members:active"]`)

@@ -108,9 +108,7 @@ func (g *Grid) found() error {
 	if err != nil {
 		return err
 	}
-	if g.Config, err = matchmaker.AdminConfig(state, addresses); err != nil {
-		return err
-	}
+	g.Config = matchmaker.AdminConfig(state, addresses)
 	if err := g.saveToken(first, token); err != nil {
 		return err
 	}

@@ -1,17 +1,16 @@
-# A restore brings back a retired key
+# A restore brought back a retired key
 
 **Found by** an independent model tester of the fixes.
 
-**How it showed.** The key was rotated and retired after the backup. After the restore its tokens worked again, and nothing said so.
+**How it showed.** The key was rotated and retired after the backup. After the restore its tokens worked again.
 
-**Cause.** The backup has only that key. The leader learned of the retirement from the servers, and passed over it.
+**Cause.** The backup has only that key. The leader learned of the retirement from the servers, but the later key had died with the matchmakers' disks, and without the old one nobody could call.
 
-**Why it is open.** The check now fails until the admin has rotated and retired again, but the tokens work until then. Two ways to refuse them were worked through, and no code was written for either.
-- Retire the key at the first report. The later key died with the matchmakers' disks, so every server's `--join` token and the admin's own, which are all that can still call, would be refused too.
-- Revoke the listed tokens of that key. The backup lists none that were issued after it, or made with a stolen key, and the restoring admin's may be among those that it does list.
+**Fix.** At the first such report the leader makes a new key and retires the old ones. Only the matchmakers keep them, for a list of token ids: the restoring admin's, those issued since the restore,
+and each server's until it reports the new key. The next `key retire` ends the list.
 
-A fix needs `restore` to make a new key, and every server and site to be given a new token by hand.
+**What no fix can reach.** Until a server reports, nothing knows of the retirement. Until a server has the new key, its old token is all that tells it from a thief.
 
-**Test.** `known-issues/1403-retired-key-returns.py`, which is expected to fail. `TestABackupsRetiredKeyIsATroubleUntilItIsRetiredAgain` for the check.
+**Test.** `TestAKeyStaysRetiredThroughRestoresOfAnEarlierBackup`, `TestOfABackupsRetiredKeyOnlyTheReprievedTokensAreTaken`.
 
-**Cost.** One optional field.
+**Cost.** Two fields in the registry. After such a restore, sites, users and servers that the backup does not list need new tokens, and the admin needs `restore --save`.

@@ -1,11 +1,13 @@
-# A second restore silences the warning about a revived key
+# A second restore silenced the warning about a revived key
 
-**Found by** an independent model tester of the fixes; the fix of 1403 is incomplete.
+**Found by** an independent model tester of the fixes; the first fix of 1403 was incomplete.
 
-**How it showed.** After a second restore, or one of a backup taken after the first (`HOW=fresh`), a retired key's tokens worked and the check said ok.
+**How it showed.** After a second restore, or one of a backup taken after the first, a retired key's tokens worked and the check said ok.
 
-**Cause.** `registry/restore.go` drops `Lost.KeysRetired`, and by then the servers' directories list the revived key.
+**Cause.** The first restore only noted the retirement, and the servers' directories then listed the revived key.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. Keeping the field would mend only the fresh backup: after two restores of the old one, no server remembers the retirement.
+**Fix.** That of 1403. The key is really retired again, so later directories and backups lack it.
 
-**Test.** `known-issues/1564-second-restore-hides-retired-key.py`, which is expected to fail.
+**Test.** `TestAKeyStaysRetiredThroughRestoresOfAnEarlierBackup`.
+
+**Cost.** None of its own.

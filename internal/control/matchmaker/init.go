@@ -46,10 +46,9 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 }
 
 // AdminConfig is the client.yaml of the grid's first admin.
-func AdminConfig(state *registry.State, matchmakers []string) (client.Config, error) {
-	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: api.FirstAdmin})
+func AdminConfig(state *registry.State, matchmakers []string) client.Config {
 	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: state.CaCertificate})
-	return client.Config{Matchmakers: matchmakers, CA: string(ca), Token: issued.GetToken()}, err
+	return client.Config{Matchmakers: matchmakers, CA: string(ca), Token: state.AdminToken()}
 }
 
 // Invite makes a server's or site's token into what `--join` takes, for the grid that cfg names.

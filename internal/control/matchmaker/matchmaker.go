@@ -45,6 +45,7 @@ func (m machines) config(dir, name, address string) replica.Config {
 // Run serves until ctx ends. If the member's disk fails, the process starts again.
 func Run(ctx context.Context, n *node.Node) error {
 	m := newMachines()
+	n.Keys.Reprieve(m.registry.Reprieved)
 	peers := newPeers(n)
 	defer peers.close()
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))

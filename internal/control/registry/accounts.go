@@ -18,15 +18,23 @@ func (s *Service) accountNames(ctx context.Context, p *api.Person) (names []*api
 	if err := s.log.Barrier(ctx); err != nil {
 		return nil, unavailable(err)
 	}
-	err = s.log.View(func(r pebble.Reader) error {
-		return record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, other *api.Person) (bool, error) {
-			if sameAccount(other, p) {
-				names = append(names, other)
-			}
-			return true, nil
-		})
+	err = s.log.View(func(r pebble.Reader) (err error) {
+		names, err = readAccount(r, p)
+		return err
 	})
 	return names, err
+}
+
+// readAccount leaves out a link that another undid before the account had used it.
+func readAccount(r pebble.Reader, p *api.Person) (names []*api.Person, err error) {
+	var newest uint64
+	err = record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, other *api.Person) (bool, error) {
+		if sameAccount(other, p) {
+			names, newest = append(names, other), max(newest, other.GetLinkOrder())
+		}
+		return true, nil
+	})
+	return slices.DeleteFunc(names, func(p *api.Person) bool { return p.GetUnused() && p.GetLinkOrder() < newest }), err
 }
 
 // linkedName returns the name under which an account logs in: the one that an admin linked last, or else its only one, or else the one that its claim gives.
@@ -45,12 +53,13 @@ func (s *Service) linkedName(ctx context.Context, claimed *api.Person) (string, 
 // so until none is left a link has no order, and is refused if it would need one.
 func (s *Service) orderLink(ctx context.Context, link *api.Person) error {
 	names, err := s.accountNames(ctx, link)
-	link.LinkOrder = 0
+	link.LinkOrder, link.Unused = 0, false
 	if s.Known(queue.Safeguards) {
 		for _, p := range names {
 			link.LinkOrder = max(link.LinkOrder, p.GetLinkOrder())
 		}
 		link.LinkOrder++
+		link.Unused = !slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() == link.GetName() && !p.GetUnused() })
 	} else if slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() != link.GetName() }) {
 		return connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
 	}

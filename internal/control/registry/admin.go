@@ -177,6 +177,7 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 			return fmt.Errorf("%d running jobs may need the old key to read and to store; let them end, or give --force and they run again", jobs)
 		}
 		next.retireKeysBefore(next.Directory.KeyIds[0])
+		next.Reprieve = nil
 		return nil
 	})
 	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err

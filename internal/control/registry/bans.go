@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,12 +61,11 @@ func (s *Service) namesOf(name string) ([]string, error) {
 		if tied, err := record.Get(r, personKeys().Text(name), holder); !tied || err != nil {
 			return err
 		}
-		return record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
-			if sameAccount(p, holder) {
-				names = append(names, p.GetName())
-			}
-			return true, nil
-		})
+		account, err := sharingBans(r, holder)
+		if slices.Contains(account, name) {
+			names = account
+		}
+		return err
 	})
 	return names, err
 }
@@ -78,16 +78,25 @@ var errBanned = errors.New("an admin has banned")
 
 // checkBan refuses a person whose name is banned, or whose account has a name that is.
 func checkBan(r pebble.Reader, d *api.Directory, p *api.Person) error {
-	for _, name := range d.GetBanned() {
-		holder := new(api.Person)
-		if _, err := record.Get(r, personKeys().Text(name), holder); err != nil {
-			return err
-		}
-		if name == p.GetName() || sameAccount(p, holder) {
+	if len(d.GetBanned()) == 0 {
+		return nil
+	}
+	names, err := sharingBans(r, p)
+	for _, name := range append(names, p.GetName()) {
+		if slices.Contains(d.GetBanned(), name) {
 			return fmt.Errorf("%w %s", errBanned, name)
 		}
 	}
-	return nil
+	return err
+}
+
+// sharingBans lists the names of p's account.
+func sharingBans(r pebble.Reader, p *api.Person) (names []string, err error) {
+	account, err := readAccount(r, p)
+	for _, other := range account {
+		names = append(names, other.GetName())
+	}
+	return names, err
 }
 
 // revokeSpares revokes every token that has been issued to a server, since it could come back with any of them.

@@ -98,7 +98,7 @@ func (s *State) judge(t *api.IssuedToken) string {
 	case s.Directory.Refuses(c):
 		return "revoked"
 	case s.NodeTokens[c.GetName()] == c.GetId(): // its server renews it
-	case !slices.Contains(s.Directory.KeyIds, t.GetKeyId()):
+	case !slices.Contains(s.Directory.KeyIds, t.GetKeyId()) && !slices.Contains(s.Reprieve.GetTokens(), c.GetId()):
 		return "retired"
 	case c.GetExpiresMs() != 0 && c.GetExpiresMs() < time.Now().UnixMilli():
 		return "expired"
@@ -142,6 +142,8 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
+	s.changing.Lock() // a login may be marking one of the account's names as used
+	defer s.changing.Unlock()
 	if err := s.orderLink(ctx, req); err != nil {
 		return nil, err
 	}
@@ -173,8 +175,11 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		}))
 	})
 	switch {
-	case err != nil || tied && sameAccount(holder, p):
+	case err != nil || tied && sameAccount(holder, p) && !holder.Unused:
 		return err
+	case tied && sameAccount(holder, p):
+		holder.Unused = false
+		return s.logCredential(ctx, &Credential{Link: holder})
 	case tied || used && !shown:
 		return errNameTaken
 	case !s.keepsCredentials():

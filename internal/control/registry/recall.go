@@ -41,7 +41,7 @@ func (s *State) recall(lost *api.Directory, members []replica.Member) {
 	if oldest := slices.Min(lost.KeyIds); oldest <= s.Lost.NewestKey {
 		s.retireKeysBefore(oldest)
 	} else {
-		s.Lost.KeysRetired = true // but without them nobody could call
+		s.Lost.KeysRetired = true // see replaceRetiredKeys
 	}
 }
 

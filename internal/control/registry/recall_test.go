@@ -8,6 +8,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/auth"
 )
 
 func TestOnlyTheLostHistorysOwnDenialsAreRecalled(t *testing.T) {
@@ -71,16 +72,29 @@ func TestTheLatestDecisionOnABanStands(t *testing.T) {
 	}
 }
 
-func TestABackupsRetiredKeyIsATroubleUntilItIsRetiredAgain(t *testing.T) {
+func TestOfABackupsRetiredKeyOnlyTheReprievedTokensAreTaken(t *testing.T) {
 	s, bring := restoredState(t)
+	s.NodeTokens = map[string]string{"store": "own"}
+	token := func(id string) string { return s.Keyring().Sign(auth.Control, &api.Claims{Id: id}) }
+	own, other, nameless := token("own"), token("other"), token("")
+	forged := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte("guess"))).Sign(auth.Control, &api.Claims{Id: "own"})
 	if bring(11, 1); s.trustsRetiredKey() {
-		t.Error("a key that was in use is a trouble")
+		t.Error("a key that was in use counts as retired")
 	}
-	bring(12, 2)
-	if s.addKey(); !s.trustsRetiredKey() {
-		t.Error("the retired key is no trouble")
+	if bring(12, 2); !s.trustsRetiredKey() {
+		t.Fatal("the retirement is not noticed")
 	}
-	if s.retireKeysBefore(2); s.trustsRetiredKey() {
-		t.Error("the trouble outlasts the key")
+	s.retireBackupsKeys([]string{"own", ""})
+	if bring(13, 3); s.trustsRetiredKey() || !slices.Equal(s.Directory.KeyIds, []uint32{2}) {
+		t.Errorf("the keys are %v", s.Directory.KeyIds)
+	}
+	if s.reprieved(other) != nil || s.reprieved(nameless) != nil || s.reprieved(forged) != nil {
+		t.Error("a token without a reprieve is taken")
+	}
+	if s.endReprieve("store", &api.NodeStatus{KeyId: 1}); s.reprieved(own) == nil {
+		t.Error("a server that lacks the new key is shut out")
+	}
+	if s.endReprieve("store", &api.NodeStatus{KeyId: 2}); s.reprieved(own) != nil {
+		t.Error("its old token outlasts its need")
 	}
 }

@@ -38,6 +38,7 @@ type State struct {
 	Lost          *Lost                  `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
 	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
 	RotatedKey    uint32                 `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
+	Reprieve      *Reprieve              `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +150,66 @@ func (x *State) GetRotatedKey() uint32 {
 	return 0
 }
 
+func (x *State) GetReprieve() *Reprieve {
+	if x != nil {
+		return x.Reprieve
+	}
+	return nil
+}
+
+// A Reprieve names the few tokens that outlive their key, when a restored backup's keys turn out to have been retired.
+type Reprieve struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Masters       map[uint32][]byte      `protobuf:"bytes,1,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those keys, by id
+	Tokens        []string               `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`                                                                              // ids, sorted
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reprieve) Reset() {
+	*x = Reprieve{}
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reprieve) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reprieve) ProtoMessage() {}
+
+func (x *Reprieve) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reprieve.ProtoReflect.Descriptor instead.
+func (*Reprieve) Descriptor() ([]byte, []int) {
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reprieve) GetMasters() map[uint32][]byte {
+	if x != nil {
+		return x.Masters
+	}
+	return nil
+}
+
+func (x *Reprieve) GetTokens() []string {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
 // Lost is the part of the grid's history that the last restore left out, and that no server has brought back yet.
 type Lost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,13 +219,14 @@ type Lost struct {
 	KeysRetired   bool                   `protobuf:"varint,4,opt,name=keys_retired,json=keysRetired,proto3" json:"keys_retired,omitempty"`   // that history retired every key of the backup
 	RecalledBans  []string               `protobuf:"bytes,5,rep,name=recalled_bans,json=recalledBans,proto3" json:"recalled_bans,omitempty"` // those that only that history made, sorted
 	Unbanned      []string               `protobuf:"bytes,6,rep,name=unbanned,proto3" json:"unbanned,omitempty"`                             // by an admin since the restore, sorted
+	AdminToken    string                 `protobuf:"bytes,7,opt,name=admin_token,json=adminToken,proto3" json:"admin_token,omitempty"`       // the id of the one that the restore can write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lost) Reset() {
 	*x = Lost{}
-	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -176,7 +238,7 @@ func (x *Lost) String() string {
 func (*Lost) ProtoMessage() {}
 
 func (x *Lost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -189,7 +251,7 @@ func (x *Lost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lost.ProtoReflect.Descriptor instead.
 func (*Lost) Descriptor() ([]byte, []int) {
-	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Lost) GetAfterEpoch() uint64 {
@@ -234,6 +296,13 @@ func (x *Lost) GetUnbanned() []string {
 	return nil
 }
 
+func (x *Lost) GetAdminToken() string {
+	if x != nil {
+		return x.AdminToken
+	}
+	return ""
+}
+
 // Credential is a command of the Credentials machine. It has one field.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +315,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +327,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +340,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Credential) GetToken() *api.IssuedToken {
@@ -299,7 +368,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xb2\x05\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xea\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -315,7 +384,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
 	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x12\x1f\n" +
 	"\vrotated_key\x18\f \x01(\rR\n" +
-	"rotatedKey\x1a:\n" +
+	"rotatedKey\x126\n" +
+	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -324,7 +394,13 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11VocabulariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xa1\x01\n" +
+	"\bReprieve\x12A\n" +
+	"\amasters\x18\x01 \x03(\v2'.tess.registry.v1.Reprieve.MastersEntryR\amasters\x12\x16\n" +
+	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x1a:\n" +
+	"\fMastersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +
 	"\x04Lost\x12\x1f\n" +
 	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
 	"afterEpoch\x12!\n" +
@@ -333,7 +409,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"newest_key\x18\x03 \x01(\rR\tnewestKey\x12!\n" +
 	"\fkeys_retired\x18\x04 \x01(\bR\vkeysRetired\x12#\n" +
 	"\rrecalled_bans\x18\x05 \x03(\tR\frecalledBans\x12\x1a\n" +
-	"\bunbanned\x18\x06 \x03(\tR\bunbanned\"\x84\x01\n" +
+	"\bunbanned\x18\x06 \x03(\tR\bunbanned\x12\x1f\n" +
+	"\vadmin_token\x18\a \x01(\tR\n" +
+	"adminToken\"\x84\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +
@@ -352,32 +430,36 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 	return file_internal_control_registry_registry_proto_rawDescData
 }
 
-var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_control_registry_registry_proto_goTypes = []any{
 	(*State)(nil),           // 0: tess.registry.v1.State
-	(*Lost)(nil),            // 1: tess.registry.v1.Lost
-	(*Credential)(nil),      // 2: tess.registry.v1.Credential
-	nil,                     // 3: tess.registry.v1.State.MastersEntry
-	nil,                     // 4: tess.registry.v1.State.NodeTokensEntry
-	nil,                     // 5: tess.registry.v1.State.VocabulariesEntry
-	(*api.Directory)(nil),   // 6: tess.v1.Directory
-	(*api.IssuedToken)(nil), // 7: tess.v1.IssuedToken
-	(*api.Person)(nil),      // 8: tess.v1.Person
+	(*Reprieve)(nil),        // 1: tess.registry.v1.Reprieve
+	(*Lost)(nil),            // 2: tess.registry.v1.Lost
+	(*Credential)(nil),      // 3: tess.registry.v1.Credential
+	nil,                     // 4: tess.registry.v1.State.MastersEntry
+	nil,                     // 5: tess.registry.v1.State.NodeTokensEntry
+	nil,                     // 6: tess.registry.v1.State.VocabulariesEntry
+	nil,                     // 7: tess.registry.v1.Reprieve.MastersEntry
+	(*api.Directory)(nil),   // 8: tess.v1.Directory
+	(*api.IssuedToken)(nil), // 9: tess.v1.IssuedToken
+	(*api.Person)(nil),      // 10: tess.v1.Person
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
-	6, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
-	3, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
-	4, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
-	5, // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
-	1, // 4: tess.registry.v1.State.lost:type_name -> tess.registry.v1.Lost
-	7, // 5: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	8, // 6: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	8, // 7: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
+	4,  // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
+	5,  // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
+	6,  // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
+	2,  // 4: tess.registry.v1.State.lost:type_name -> tess.registry.v1.Lost
+	1,  // 5: tess.registry.v1.State.reprieve:type_name -> tess.registry.v1.Reprieve
+	7,  // 6: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
+	9,  // 7: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	10, // 8: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	10, // 9: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
@@ -391,7 +473,7 @@ func file_internal_control_registry_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_registry_registry_proto_rawDesc), len(file_internal_control_registry_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,7 +26,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	next.mend()
 	// Running nodes may hold directories newer than the backup, and the higher epoch wins.
 	d := next.Directory
-	next.Lost = &Lost{AfterEpoch: d.Epoch, BeforeEpoch: max(d.Epoch+1, uint64(now.UnixMilli())), NewestKey: d.KeyIds[0]}
+	next.Lost = &Lost{AfterEpoch: d.Epoch, BeforeEpoch: max(d.Epoch+1, uint64(now.UnixMilli())), NewestKey: d.KeyIds[0], AdminToken: newTokenID()}
 	d.Epoch = next.Lost.BeforeEpoch
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err

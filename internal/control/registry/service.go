@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -124,7 +125,7 @@ func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, e
 			return err
 		}
 		next.recall(req.Denials, members)
-		return nil
+		return s.replaceRetiredKeys(next)
 	})
 	if err != nil {
 		return nil, err
@@ -171,8 +172,13 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	s.mu.Lock()
 	s.heard[name] = report{time.Now(), req.Status}
 	s.mu.Unlock()
-	if state.revokesAll() || state.keyUndated() || state.misjudges(name, req.Status) {
-		if state, err = s.change(ctx, func(next *State) error { next.learn(name, req.Status); return nil }); err != nil {
+	if state.revokesAll() || state.keyUndated() || state.misjudges(name, req.Status) || state.outgrewReprieve(name, req.Status) {
+		learn := func(next *State) error {
+			next.learn(name, req.Status)
+			next.endReprieve(name, req.Status)
+			return nil
+		}
+		if state, err = s.change(ctx, learn); err != nil {
 			return nil, err
 		}
 	}
@@ -209,6 +215,9 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 	d := state.Directory.ForRegion(site.Region)
 	if req.AllCaches {
 		d = state.Directory.ForPilots(site.Region)
+	}
+	if req.AllRelays {
+		d.Nodes = append(d.Nodes, slices.DeleteFunc(state.Directory.Servers(api.Role_ROLE_RELAY, ""), func(n *api.Node) bool { return n.Region == site.Region })...)
 	}
 	return &api.EnterResponse{Session: session, Site: site.Name, Region: site.Region, Directory: d}, nil
 }

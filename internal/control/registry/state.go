@@ -43,6 +43,9 @@ func (s *State) addKey() {
 }
 
 func (s *State) retireKeysBefore(oldest uint32) {
+	if slices.Min(s.Directory.KeyIds) < oldest {
+		s.Reprieve = nil // its keys are older still
+	}
 	maps.DeleteFunc(s.Masters, func(id uint32, _ []byte) bool { return id < oldest })
 	s.Directory.KeyIds = slices.DeleteFunc(s.Directory.KeyIds, func(id uint32) bool { return id < oldest })
 }
@@ -70,10 +73,18 @@ func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, erro
 	}
 }
 
+// AdminToken is the token of whoever has just made or restored the grid.
+func (s *State) AdminToken() string {
+	id := cmp.Or(s.Lost.GetAdminToken(), newTokenID())
+	return s.Keyring().Sign(auth.Control, &api.Claims{Role: api.Role_ROLE_ADMIN, Name: api.FirstAdmin, Id: id})
+}
+
+func newTokenID() string { return strings.ToLower(rand.Text()[:tokenIDLength]) }
+
 func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*api.IssueTokenResponse, error) {
 	claims := &api.Claims{
 		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups, Holder: holder, OnlyUser: req.OnlyUser,
-		Id: strings.ToLower(rand.Text()[:tokenIDLength]),
+		Id: newTokenID(),
 	}
 	if req.LifetimeS > 0 {
 		claims.ExpiresMs = time.Now().Add(api.Duration(req.LifetimeS)).UnixMilli()

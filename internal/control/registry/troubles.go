@@ -10,11 +10,7 @@ import (
 
 // Troubles says what only the registry knows to be wrong with the grid.
 func (s *Service) Troubles() (troubles []string) {
-	state := s.machine.State()
-	if state.trustsRetiredKey() {
-		troubles = append(troubles, "the restored backup's keys had been retired, and their tokens work again: use `tess admin key rotate`, and then `retire`")
-	}
-	d := state.Directory
+	d := s.machine.State().Directory
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Pilots that have no relay are in no other list, and ask for a session every few seconds.

@@ -66,8 +66,9 @@ const (
 
 // A Keyring holds a server's keys. It is safe for concurrent use and stays current through a rotation.
 type Keyring struct {
-	keys   atomic.Pointer[[]*key]
-	holder *api.Claims // see For
+	keys      atomic.Pointer[[]*key]
+	holder    *api.Claims // see For
+	reprieved atomic.Pointer[func(token string) *api.Claims]
 }
 
 // A key keeps its HMAC states, which cost more to set up than to use.
@@ -103,6 +104,9 @@ func (k *Keyring) Replace(keys []*api.Key) {
 	}
 	k.keys.Store(&held)
 }
+
+// Reprieve has the keyring also take the control tokens for which claims returns any, though it lacks their key.
+func (k *Keyring) Reprieve(claims func(token string) *api.Claims) { k.reprieved.Store(&claims) }
 
 // DeriveKeys computes a role's keys from one of the grid's master secrets.
 func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
@@ -165,6 +169,9 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 		if key.Id == id && hmac.Equal(sum, key.appendMAC(nil, signed)) {
 			return claims, nil
 		}
+	}
+	if reprieved := k.reprieved.Load(); a == Control && reprieved != nil && (*reprieved)(token) != nil {
+		return claims, nil
 	}
 	if newest > 0 && id > newest {
 		return nil, ErrNewerKey

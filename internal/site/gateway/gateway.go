@@ -82,7 +82,7 @@ func (g *gateway) refresh(ctx context.Context) error {
 	defer func() { g.refreshed = time.Now() }()
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	entered, err := g.grid.Enter(ctx, &api.EnterRequest{Pilot: "gateway", AllCaches: true})
+	entered, err := g.grid.Enter(ctx, &api.EnterRequest{Pilot: "gateway", AllCaches: true, AllRelays: true})
 	if err != nil && !g.failing {
 		g.log.Warn("cannot learn the grid's servers", "error", err)
 	}

@@ -45,3 +45,20 @@ func TestAGatewayKnowsTheServersBeyondItsTokenAndAcrossARestart(t *testing.T) {
 	g.Kill("matchmaker-2")
 	serve("a way to the cache with no matchmaker", reachesCache)
 }
+
+func TestAGatewayReachesTheRelaysOfARegionThatItsSiteMayHaveLeft(t *testing.T) {
+	shape := gridtest.Small()
+	shape.Regions, shape.Pilots = 2, 0
+	g := gridtest.Start(t, shape)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	invitation, err := auth.ReadInvitation("@" + localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"))
+	check(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Serve(ctx, listener, invitation, "", slog.New(slog.DiscardHandler)) }()
+	g.Eventually("a way to the relay", func() bool { return ask(listener.Addr().String(), "CONNECT", g.Process("r1-relay-0").Address) == 200 })
+	stop()
+	check(t, <-ended)
+}
