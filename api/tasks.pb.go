@@ -3471,6 +3471,8 @@ type FindAliasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // to leave out, as they were given
 	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
+	Silent        []string               `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`          // origins that did not tell of every path, and are not drained
+	Unseen        []string               `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`          // paths, as they were given, that only those origins may have
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3517,6 +3519,20 @@ func (x *FindAliasesResponse) GetUnanswered() bool {
 		return x.Unanswered
 	}
 	return false
+}
+
+func (x *FindAliasesResponse) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+func (x *FindAliasesResponse) GetUnseen() []string {
+	if x != nil {
+		return x.Unseen
+	}
+	return nil
 }
 
 type ListArchiveRequest struct {
@@ -4561,12 +4577,14 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
 	"\x12FindAliasesRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"O\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x7f\n" +
 	"\x13FindAliasesResponse\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\tR\aaliases\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
-	"unanswered\"X\n" +
+	"unanswered\x12\x16\n" +
+	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x16\n" +
+	"\x06unseen\x18\x04 \x03(\tR\x06unseen\"X\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12,\n" +
 	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\":\n" +

@@ -17,19 +17,57 @@ import (
 
 // withoutAliases drops the paths that lead to the same file as another.
 func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.File, error) {
-	aliases := map[string]bool{}
+	aliases, unseen := map[string]bool{}, map[string][]string{}
+	var resp *api.FindAliasesResponse
 	for _, paths := range suspects(files, filesPerRequest) {
-		resp, err := c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths})
-		if connect.CodeOf(err) == connect.CodeUnimplemented || resp.GetUnanswered() { // the first is a matchmaker of release 0.5
-			break
-		} else if err != nil {
-			return nil, err
+		if resp.GetUnanswered() { // asking again would only wait again
+			resp.Unseen = paths
+		} else {
+			var err error
+			if resp, err = c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths}); connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
+				break
+			} else if err != nil {
+				return nil, err
+			}
 		}
 		for _, alias := range resp.GetAliases() {
 			aliases[alias] = true
 		}
+		for _, path := range resp.GetUnseen() {
+			unseen[path] = resp.GetSilent()
+		}
 	}
-	return slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] }), nil
+	files = slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] })
+	return files, checkTwins(files, unseen)
+}
+
+// checkTwins refuses two paths that look like one file, if only origins that were silent could tell. unseen has those origins, by path.
+// A size alone is no such sign, since any long list has equal ones.
+func checkTwins(files []*api.File, unseen map[string][]string) error {
+	if len(unseen) == 0 {
+		return nil
+	}
+	type look struct {
+		size int64
+		name string
+		sum  any
+	}
+	first := map[look]string{}
+	for _, f := range files {
+		key, sign := look{size: f.GetSize(), name: path.Base(f.GetPath())}, "name"
+		if f.Adler32 != nil {
+			key, sign = look{size: f.GetSize(), sum: f.GetAdler32()}, "adler32"
+		}
+		twin, ok := first[key]
+		if !ok {
+			first[key] = f.GetPath()
+		} else if silent := slices.Concat(unseen[twin], unseen[f.GetPath()]); len(silent) > 0 && twin != f.GetPath() {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf(
+				"%q and %q have the same size and %s, so one may be a link to the other, and the origin %s has not told: add the list when it is up, or drain it",
+				twin, f.GetPath(), sign, silent[0]))
+		}
+	}
+	return nil
 }
 
 // distinctFiles returns one entry for each local file: of its names, the first that passes the fewest symlinks.

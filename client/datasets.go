@@ -44,7 +44,8 @@ func (c *Client) AddPaths(ctx context.Context, name string, paths []string, skip
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
-// known. No origin need be up; each checks a file when it first reads it. A file that several of the paths lead to is taken once.
+// known. An origin checks a file when it first reads it. A file that several of the paths lead to is taken once,
+// so an origin need be up only for files of one size that share an adler32, or with none their name.
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })

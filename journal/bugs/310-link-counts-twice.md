@@ -14,4 +14,6 @@
 
 **Second fix.** A list with sizes was never looked at, and named paths were compared 20,000 at a time. The client now has the origins look up all the files that share a size, with the new call `FindAliases`, and drops the aliases. `userapi.TestAListNamesEachFileOnce` shows it. It costs a look-up for each such file, and 10 s if an origin is silent.
 
-**Still open.** Links at an origin that does not answer, since a list needs none to be up; and links of another name among over 20,000 files of one size. A server that tells no inodes answers for a link as it does for a copy with the same date, so nothing can tell the two apart.
+**Third fix.** Two files of one size that share an adler32, or with none their name, are refused if only a silent origin may have one of them. `userapi.TestAListWithTwinsNeedsTheOriginThatHasThem` shows it. Such a list must wait for that origin, or its drain.
+
+**Still open.** A link of another name, with no adler32, at an origin that does not answer or among over 20,000 files of one size. Any long list has equal sizes, so to refuse those would make every list need every origin. Links on a disk that is not mounted are not seen either. A server that tells no inodes answers for a link as it does for a copy with the same date, so nothing can tell the two apart.

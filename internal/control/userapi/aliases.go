@@ -32,10 +32,22 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 	}
 	resp := &api.FindAliasesResponse{Unanswered: true}
 	var listed []listedFile
-	svc.lookUp(ctx, slices.Sorted(maps.Keys(spellings)), func(_ string, l originListing) {
+	told := map[string]int{} // of how many paths, by origin
+	svc.lookUp(ctx, slices.Sorted(maps.Keys(spellings)), func(origin string, l originListing) {
 		listed, resp.Unanswered = append(listed, l.files...), resp.GetUnanswered() && len(l.files)+len(l.missing) == 0
+		told[origin] += len(l.files) + len(l.missing)
 	})
+	for _, origin := range svc.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
+		if told[origin.GetName()] < len(spellings) && !origin.GetDraining() {
+			resp.Silent = append(resp.Silent, origin.GetName())
+		}
+	}
 	aliases := pathsOf(listed)
+	for path, typed := range spellings {
+		if len(resp.GetSilent()) > 0 && !aliases[path] {
+			resp.Unseen = append(resp.Unseen, typed...)
+		}
+	}
 	kept, err := svc.withoutAliases(ctx, listed)
 	for _, f := range kept {
 		delete(aliases, f.GetPath())
