@@ -12,4 +12,4 @@
 
 **Cost.** One more listing for each such folder, and a field in `ListResponse`.
 
-**Still open.** One server's empty mount below its export, in which tess has never seen a file, gives the same answers as an emptied folder, and now passes even if it is named. A path below an emptied folder is still refused, with the server's name.
+**Since then.** One server's empty mount gives the same answers, so such a folder now needs `--skip-empty-folders`: see [301](301-missing-without-proof.md). A path below an emptied folder is still refused, with the server's name.

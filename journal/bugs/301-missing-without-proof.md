@@ -14,4 +14,6 @@
 
 **Second fix.** An empty mount below the named folder gives the same answers as an unused folder, so only the user can tell. `dataset add` now refuses any empty folder that its paths or patterns reach, until `--skip-empty-folders` is given. The same test shows it. It costs one more try wherever an archive has unused folders, and two new request fields.
 
-**Still open.** A folder that is empty on one XRootD data server and has entries on another. `xrdfs rm` leaves exactly that on a sound cluster, and refusing it was tried: it made such folders impossible to add (1103). Names that Apache or nginx hide are in no answer that those servers give.
+**Third fix.** A folder that is empty on one XRootD data server and has entries on another is refused too, until `--skip-empty-folders` is given. `xrdfs rm` leaves the same on a sound cluster (1103), so that costs such clusters the option. `userapi.TestAFolderThatIsEmptyOnOneDataServerNeedsTheUsersWord` shows it.
+
+**Beyond any fix.** Names that Apache or nginx hide are in no answer that those servers give.

@@ -149,7 +149,7 @@ func (ls *lister) checkUnused(empty []emptyFolder, mayHold func(path string) boo
 	var named []string
 	count := 0
 	for _, folder := range empty {
-		if ls.skipEmpty || folder.ordinary || path.Base(folder.path) == "lost+found" || !mayHold(folder.path) { // lost+found is made on a disk, never under one
+		if ls.skipEmpty || path.Base(folder.path) == "lost+found" || !mayHold(folder.path) { // lost+found is made on a disk, never under one
 			continue
 		}
 		if count++; count <= mostNamed {
