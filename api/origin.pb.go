@@ -412,7 +412,6 @@ type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Round         string                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
-	Whole         bool                   `protobuf:"varint,3,opt,name=whole,proto3" json:"whole,omitempty"` // the caller's archive has a checksum for its copy, which shows rot but not a newer version
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,13 +458,6 @@ func (x *CompareRequest) GetRound() string {
 		return x.Round
 	}
 	return ""
-}
-
-func (x *CompareRequest) GetWhole() bool {
-	if x != nil {
-		return x.Whole
-	}
-	return false
 }
 
 type CompareResponse struct {
@@ -640,11 +632,10 @@ const file_api_origin_proto_rawDesc = "" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x1a\n" +
-	"\bunproven\x18\x05 \x01(\bR\bunproven\"P\n" +
+	"\bunproven\x18\x05 \x01(\bR\bunproven\":\n" +
 	"\x0eCompareRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\tR\x05round\x12\x14\n" +
-	"\x05whole\x18\x03 \x01(\bR\x05whole\"\xbf\x01\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\xbf\x01\n" +
 	"\x0fCompareResponse\x12?\n" +
 	"\aanswers\x18\x01 \x03(\v2%.tess.v1.CompareResponse.AnswersEntryR\aanswers\x12\x18\n" +
 	"\aawaited\x18\x02 \x03(\tR\aawaited\x1aQ\n" +

@@ -10,4 +10,4 @@
 
 **Test.** `userapi.TestAChecksumDoesNotShowThatAMirrorIsCurrent`.
 
-**Cost.** Such jobs wait until the origin is back or drained. A new field, `CompareRequest.whole`.
+**Cost.** Such jobs wait until the origin is back or drained. [1583](1583-unread-file-gets-old-bytes.md) made this the rule for every file.

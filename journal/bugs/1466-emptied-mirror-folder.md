@@ -6,6 +6,12 @@
 
 **Cause.** The second fix of [305](305-rotten-copy-names-hash.md) waits for each copy that has been seen, and an empty folder does not show that one is gone.
 
-**Still open.** An emptied folder and the mount point of a disk that is away list the same. To pass over it, even when the file is added again, lets a rotten copy name the hash, which is worse. The message now says to mount the disk or remove the folder, after which the jobs run.
+**Fix.** An emptied folder has the device and inode that it had with files in it, and a bare mount point has not. The origin remembers them, and `archive.Gone` compares them. This only excuses a copy: it fails no job and shortens no dataset.
 
-**Test.** `known-issues/1466-emptied-mirror-folder-strands.py`, which is expected to fail.
+**Test.** `userapi.TestADeletedCopyIsNotWaitedForAndAnUnmountedOneIs`, `archive.TestAnEmptiedFolderIsToldFromAMountPoint`, `archive.TestRealXRootDClusterIsListedWholeOrNotAtAll`.
+
+**Cost.** A small file at the origin for each folder, and one more stat for a named file on XRootD. Not measured.
+
+**Still open.** A WebDAV server that tells no inodes lists the two alike, and to pass over its copy would let a rotten one name the hash. On XRootD only a file's own folder is remembered. In both cases the message says to mount the disk or remove the folder.
+
+**Test of that.** `known-issues/1466-emptied-mirror-folder-strands.py`, which is expected to fail.

@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [1462](1462-one-data-server-named-the-hash.md) compares the data servers at the add only if the archive tells no checksum (`origin/compare.go`), but each server sums its own copy.
 
-**Still open.** No fix was tried, for lack of time. To try: compare the data servers either way, as the first read does.
+**Fix.** An origin compares its data servers before it tells a hash, checksum or not.
 
-**Test.** `known-issues/1582-cluster-with-checksums-rot.py`, which is expected to fail.
+**Test.** `origin.TestAnOriginTellsAHashOnlyIfItsDataServersAgree`.
+
+**Cost.** One more reading of each such copy when it is compared. Not measured.

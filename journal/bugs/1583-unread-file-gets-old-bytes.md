@@ -6,6 +6,8 @@
 
 **Cause.** After [1463](1463-checksum-taken-for-current.md), `Compare` lets a copy with a checksum wait for others only if an earlier entry has a hash. The changed stamp is not asked for, and `CopiesDiffer` is not kept.
 
-**Still open.** No fix was tried, for lack of time. To try: keep both in the catalog, and wait if either is there. That needs a gated field.
+**Fix.** A server's checksum excuses no other copy, so the exception and `CompareRequest.whole` are deleted. A list asks for the stamps of unread files too, so a replaced one gets a new entry.
 
-**Test.** `known-issues/1583-unread-file-gets-old-bytes.py`, which is expected to fail.
+**Test.** `userapi.TestAChecksumExcusesNoOtherCopy`, `userapi.TestAListShowsThatAnUnreadFileWasReplaced`.
+
+**Cost.** Availability: the first read of a file with no adler32 in the catalogue waits for each origin that has had it, even on servers that tell checksums, unless the add compared the copies.

@@ -6,6 +6,8 @@
 
 **Cause.** Since [1464](1464-a-lists-copies-were-unknown.md) the mirror is known to have had a copy. Its 404 is no proof that the file is gone, so `awaited` waits, as in [1466](1466-emptied-mirror-folder.md). Here there is no folder to remove, but a drained origin is not waited for.
 
-**Still open.** No fix was tried, for lack of time. To try: a way to prove a file missing on such a server. Not to wait would let rot commit while a disk is unmounted, and so would undoing 1464, which was worse.
+**Fix.** `archive.Gone`: a copy is gone if the server denies the file, and each folder above it up to one from which it still serves another. A server that admits to a folder with nothing in it may have lost a disk, and is waited for.
 
-**Test.** `known-issues/1584-purged-http-mirror-strands-list.py`, which is expected to fail.
+**Test.** `archive.TestPlainHTTPShowsACopyGoneUnlessItsFolderIsBare`.
+
+**Cost.** A few requests for each such file. A server that denies every folder answers for an unmounted disk as for a purge, so the remaining copy is then trusted as a file's only one is. A restarted origin has no proof until it has found some file.

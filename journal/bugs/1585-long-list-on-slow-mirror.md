@@ -6,6 +6,8 @@
 
 **Cause.** Since [1464](1464-a-lists-copies-were-unknown.md), `prove` has three waits of 10 s, and the client gives the request 30 s. Undoing 1464 would let rot commit, which is worse.
 
-**Still open.** No fix was tried, for lack of time. To try: one deadline for all three. A short one loses the copies that 1464 looks for, so the two questions about stamps should be asked together.
+**Fix.** One question about stamps serves read and new files, so a request waits at most twice 10 s.
 
-**Test.** `known-issues/1585-longer-list-on-slow-mirror-times-out.py`, which is expected to fail.
+**Test.** `userapi.TestAListAsksAboutReadAndNewFilesTogether`.
+
+**Cost.** Both kinds of file share the 10 s, so a slow mirror leaves more of them unconfirmed.

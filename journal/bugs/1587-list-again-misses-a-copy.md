@@ -6,6 +6,8 @@
 
 **Cause.** The fix of [1464](1464-a-lists-copies-were-unknown.md) skips a file once any origin has stamped it (`catalog.Unseen`).
 
-**Still open.** No fix was tried, for lack of time. To try: ask again while the file is unread and some origin has not stamped it.
+**Fix.** With several origins, each add of a list asks them all about every file with no adler32.
 
-**Test.** `known-issues/1587-list-again-rot.py`, which is expected to fail.
+**Test.** `userapi.TestAListThatIsAddedAgainLearnsOfMoreCopies`.
+
+**Cost.** Up to 10 s for each 20,000 unread files that are added again.

@@ -6,6 +6,6 @@
 
 **Cause.** Not found. The turns of [1465](1465-caches-cut-from-different-origins.md) do alternate (`cache/cutoff.go`), but about one file passes in each.
 
-**Still open.** No fix was tried, for lack of time. To try: see whether failed fetches shrink the staging window: `why` once put the link at 86 kB/s.
+**Still open.** Keeping runs for a failed server off the link until it answers was tried and dropped: 26 of 48 jobs committed. By the code, a turn ends only after a fetch has timed out, which takes up to 8 patiences, and three more looks. To try: in place of turns, let a cache fetch through a peer that reaches the server.
 
 **Test.** `known-issues/1589-caches-taking-turns-crawl.py`, which is expected to fail.

@@ -210,38 +210,29 @@ func Unread(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 	return f.Adler32 == nil && len(entry.GetHash()) == 0, err
 }
 
-// Witnesses says whose copies may prove another's wrong, before a file gets its hash: those of the origins that have been
-// seen with its path. With any, a list has put the entry in place of one that was read, and every origin may have the newer version.
-func Witnesses(r pebble.Reader, entry *api.File) (seen []string, anyOrigin bool, err error) {
-	place := &Place{}
-	if _, err := record.Get(r, placeKey(entry), place); err != nil {
-		return nil, false, err
-	}
-	var unseen, replaces bool
-	for _, s := range place.GetRegistrations() {
-		seen = slices.Concat(seen, api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared()))
-		other, err := File(r, s.GetFile())
-		if err != nil {
-			return nil, false, err
-		}
-		unseen = unseen || s.GetFile() == entry.GetId() && len(s.GetStamps()) == 0
-		replaces = replaces || other.GetSize() == entry.GetSize() && len(other.GetHash()) > 0
-	}
-	return seen, unseen && replaces, nil
+// Past is what the catalogue knows of the copies of a file's path.
+type Past struct {
+	Seen      []string // origins that have had one, of any version
+	Read      bool     // an entry of the file's size has a hash
+	Unstamped bool     // the file is an entry that no origin has been seen with
 }
 
-// Unseen reports whether no entry of a listed file's path has been read, or has a stamp.
-func Unseen(r pebble.Reader, f *api.File) (bool, error) {
+// PastOf takes an entry or a listed file.
+func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 	place := &Place{}
 	if _, err := record.Get(r, placeKey(f), place); err != nil {
-		return false, err
+		return past, err
 	}
 	for _, s := range place.GetRegistrations() {
-		if entry, err := File(r, s.GetFile()); err != nil || len(entry.GetHash())+len(s.GetStamps())+len(s.GetUncompared()) > 0 {
-			return false, err
+		past.Seen = slices.Concat(past.Seen, api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared()))
+		other, err := File(r, s.GetFile())
+		if err != nil {
+			return past, err
 		}
+		past.Unstamped = past.Unstamped || s.GetFile() == f.GetId() && len(s.GetStamps()) == 0
+		past.Read = past.Read || other.GetSize() == f.GetSize() && len(other.GetHash()) > 0
 	}
-	return true, nil
+	return past, nil
 }
 
 // Lags reports whether an origin's copy is one that an entry was made to replace, and is not known to have the same bytes.

@@ -16,6 +16,10 @@ import (
 	"example.org/tess/internal/platform/auth"
 )
 
+// A file with no adler32 in the catalogue gets its hash, when it is added or first read, only from copies that all agree.
+// Each origin that has been seen with its path has a say until it is drained, or shows that its copy is gone.
+// If a list named the path again after it was read, and some origin was silent, any may have a newer version, so all have a say.
+
 // hashPatience is how long an origin has to say how its reading is going, which it does within a second.
 const hashPatience = 5 * time.Second
 
@@ -33,12 +37,9 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	others := slices.DeleteFunc(holders(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == auth.Caller(ctx).GetName() })
 	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
 	return read(ctx, svc, func(r pebble.Reader) (*api.CompareResponse, error) {
-		seen, anyOrigin, err := catalog.Witnesses(r, entry)
-		if req.GetWhole() && !anyOrigin {
-			return resp, err
-		}
+		past, err := catalog.PastOf(r, entry)
 		for _, n := range others {
-			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(seen, n.GetName()), anyOrigin) {
+			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(past.Seen, n.GetName()), past.Read && past.Unstamped) {
 				resp.Awaited = append(resp.Awaited, n.GetName())
 			}
 		}

@@ -25,33 +25,33 @@ const (
 	mostCompared  = 4 << 30          // bytes of new files
 )
 
-// prove finds out which files are ones that have been read, so that they stay warm. It asks for the stamps of those
-// that have none, and then for the hashes of those whose stamps do not tell. What is left unproven loses its warmth and nothing else.
+// prove finds out which files are ones that have been read, so that they stay warm, and where the others have copies. It asks once for stamps,
+// and once for hashes, so that it ends within a client's wait. What is left unproven loses its warmth, and is compared at its first read.
 func (svc *Service) prove(ctx context.Context, l *listing) error {
 	claimant := ""
 	if l.untrusted {
 		claimant = auth.Caller(ctx).GetName()
 	}
-	doubtful := func(r pebble.Reader, f *api.File) (bool, error) { return catalog.Doubtful(r, f, claimant) }
-	files, err := svc.pick(ctx, l.files, doubtful)
+	l.proven = svc.Known(queue.Safeguards)
+	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	files, err := svc.pick(ctx, l.files, func(r pebble.Reader, f *api.File) (bool, error) {
+		if len(f.GetStamps()) > 0 {
+			return false, nil
+		} else if l.proven && f.Adler32 == nil && len(holders(origins, f)) > 1 {
+			return true, nil
+		}
+		return catalog.Doubtful(r, f, claimant)
+	})
 	if err != nil {
 		return err
 	}
-	if err := svc.fetchStamps(ctx, slices.DeleteFunc(slices.Clone(files), func(f *api.File) bool { return len(f.GetStamps()) > 0 })); err != nil {
+	unheard, err := svc.fetchStamps(ctx, files)
+	if err != nil {
 		return err
 	}
-	l.proven = svc.Known(queue.Safeguards)
 	if l.proven {
-		if files, err = svc.pick(ctx, files, doubtful); err != nil {
-			return err
-		}
-		unheard, err := svc.findCopies(ctx, l.files)
-		if err != nil {
-			return err
-		}
-		fresh, err := svc.uncompared(ctx, l.files, claimant)
-		fresh = slices.DeleteFunc(fresh, func(f *api.File) bool { return unheard[f] }) // with a hash, no read would compare the missing copy
-		svc.fetchHashes(ctx, append(files, fresh...))
+		files, err := svc.toHash(ctx, slices.DeleteFunc(slices.Clone(l.files), func(f *api.File) bool { return unheard[f] }), claimant)
+		svc.fetchHashes(ctx, files)
 		return err
 	}
 	// This may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
@@ -64,47 +64,36 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 	return err
 }
 
-// findCopies gives stamps to a list's files that no origin has been seen with, so that the first read knows whose copies to wait for.
-// It returns those for which some origin has not answered.
-func (svc *Service) findCopies(ctx context.Context, files []*api.File) (unheard map[*api.File]bool, _ error) {
+// toHash returns the files whose stamps leave doubt, and then those whose first read would need several origins,
+// if they are few enough to compare now, while those are up.
+func (svc *Service) toHash(ctx context.Context, files []*api.File, claimant string) ([]*api.File, error) {
 	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
-	files, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
-		if f.Adler32 != nil || len(f.GetStamps()) > 0 || len(holders(origins, f)) < 2 {
-			return false, nil
-		}
-		return catalog.Unseen(r, f)
-	})
-	answers := svc.askStamps(ctx, files)
-	unheard = map[*api.File]bool{}
-	for _, f := range files {
-		unheard[f] = slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
-			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], false, true)
-		})
-	}
-	return unheard, err
-}
-
-// uncompared returns the files whose first read would need several origins, if they are few enough to compare now, while those are up.
-// It leaves out the doubtful, which are hashed anyway.
-func (svc *Service) uncompared(ctx context.Context, files []*api.File, claimant string) ([]*api.File, error) {
+	var fresh []*api.File
 	var size int64
-	files, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
-		if size > mostCompared || f.GetSize() == 0 || len(api.StampedBy(f.GetStamps())) < 2 {
+	doubtful, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		if len(f.GetStamps()) == 0 {
 			return false, nil
 		}
-		if doubtful, err := catalog.Doubtful(r, f, claimant); doubtful || err != nil {
-			return false, err
+		doubtful, err := catalog.Doubtful(r, f, claimant)
+		if doubtful || err != nil || size > mostCompared || f.GetSize() == 0 || len(api.StampedBy(f.GetStamps())) < 2 {
+			return doubtful, err
 		}
 		unread, err := catalog.Unread(r, f, claimant)
-		if unread {
-			size += f.GetSize()
+		if !unread || err != nil {
+			return false, err
 		}
-		return unread, err
+		past, err := catalog.PastOf(r, f)
+		if !slices.ContainsFunc(origins, func(n *api.Node) bool { // once there is a hash, no read would ask what became of this copy
+			return f.GetStamps()[n.GetName()] == 0 && awaited(n, nil, slices.Contains(past.Seen, n.GetName()), false)
+		}) {
+			fresh, size = append(fresh, f), size+f.GetSize()
+		}
+		return false, err
 	})
 	if size > mostCompared {
-		return nil, err
+		return doubtful, err
 	}
-	return files, err
+	return append(doubtful, fresh...), err
 }
 
 func (svc *Service) pick(ctx context.Context, files []*api.File, wanted func(pebble.Reader, *api.File) (bool, error)) ([]*api.File, error) {
@@ -157,21 +146,23 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 	return hash
 }
 
-// fetchStamps adds to the files the stamps that origins give in time. A file with no adler32 gets none if an origin that
-// may have a newer version has not told, since a mirror's stamp would tie it to the old bytes.
-func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) error {
+// fetchStamps adds to the files the stamps that origins give in time, and returns those with no adler32 of which some origin has not told.
+// If such a file has been read it gets none: that origin may have a newer version, and a mirror's stamp would tie it to the old bytes.
+func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) (unheard map[*api.File]bool, _ error) {
 	answers := svc.askStamps(ctx, files)
 	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	unheard = map[*api.File]bool{}
 	unsure, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
-		seen, _, err := catalog.Witnesses(r, f)
-		return f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
-			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(seen, n.GetName()), true)
-		}), err
+		past, err := catalog.PastOf(r, f)
+		unheard[f] = f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
+			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(past.Seen, n.GetName()), true)
+		})
+		return unheard[f] && past.Read, err
 	})
 	for _, f := range unsure {
 		f.Stamps = nil
 	}
-	return err
+	return unheard, err
 }
 
 type copyAt struct{ origin, path string }

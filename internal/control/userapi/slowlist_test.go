@@ -40,3 +40,37 @@ func TestListingsThatWaitKeepNobodyOut(t *testing.T) {
 	g.Eventually("all names to be looked for at once", func() bool { return waiting.Load() >= listings*names })
 	g.Run("submit", "--dry-run", "--", "true")
 }
+
+// The mirror answers for neither file until it has been asked for both.
+func TestAListAsksAboutReadAndNewFilesTogether(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.Write(g.Archive, "read", []byte("1"))
+	g.Write(g.Archive, "new", []byte("22"))
+	g.gives("1", g.add("read"), "read")
+	asked := map[string]chan struct{}{"/read": make(chan struct{}), "/new": make(chan struct{})}
+	var begun sync.Map
+	var alone atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if mine, ok := asked[r.URL.Path]; ok {
+			if _, again := begun.LoadOrStore(r.URL.Path, true); !again {
+				close(mine)
+				for _, other := range asked {
+					select {
+					case <-other:
+					case <-r.Context().Done():
+						alone.Store(true)
+					}
+				}
+			}
+		}
+		http.NotFound(w, r)
+	}))
+	defer server.Close()
+	g.addOrigin("b", server.URL)
+	g.Write(g.Work, "list", []byte("read\t1\nnew\t2\n"))
+	g.add("--from", "list")
+	if alone.Load() {
+		t.Error("one question had to time out before the other was asked")
+	}
+}

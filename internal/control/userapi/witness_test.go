@@ -120,13 +120,83 @@ func TestAChecksumDoesNotShowThatAMirrorIsCurrent(t *testing.T) {
 	c.sums.Store(true)
 	g.Write(b.dir, "f", []byte("new"))
 	b.down.Store(true)
-	g.gives("old", unchanged, "unchanged") // against rot the checksum is enough
-
 	task := g.awaitsCopy(g.add("--from", "list"), "f")
 	g.Write(c.dir, "f", []byte("new"))
 	b.noBytes.Store(false)
 	b.down.Store(false)
 	g.prints(task, "new")
+	g.gives("old", unchanged, "unchanged")
+}
+
+func TestAChecksumExcusesNoOtherCopy(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b, c := g.addMirror(), g.addMirrorAs("c")
+	c.sums.Store(true)
+	g.Write(b.dir, "f", []byte("new"))
+	g.Write(c.dir, "f", []byte("old"))
+	dataset := g.add("f")
+	b.down.Store(true)
+	g.awaitsCopy(dataset, "f")
+}
+
+func TestAListShowsThatAnUnreadFileWasReplaced(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("old"))
+	g.Write(b.dir, "f", []byte("old"))
+	g.Write(g.Work, "list", []byte("f\t3\n"))
+	b.noBytes.Store(true)
+	g.add("--from", "list")
+	b.noBytes.Store(false)
+	g.Write(g.Archive, "new", []byte("new"))
+	g.check(os.Rename(g.Archive+"/new", g.Archive+"/f"))
+	g.gives("new", g.add("--from", "list"), "f")
+}
+
+func TestAListThatIsAddedAgainLearnsOfMoreCopies(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("goof"))
+	g.Write(b.dir, "f", []byte("good"))
+	g.Write(g.Work, "list", []byte("f\t4\n"))
+	b.down.Store(true)
+	g.add("--from", "list")
+	b.down.Store(false)
+	dataset := g.add("--from", "list")
+	b.down.Store(true)
+	g.awaitsCopy(dataset, "f")
+}
+
+func TestAnOriginThatLackedAFileMayHaveItsNewVersion(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("old"))
+	g.Write(g.Work, "list", []byte("f\t3\n"))
+	g.gives("old", g.add("f"), "f")
+	g.Write(b.dir, "f", []byte("new"))
+	b.down.Store(true)
+	g.add("--from", "list")
+	g.awaitsCopy(g.add("--from", "list"), "f")
+}
+
+func TestADeletedCopyIsNotWaitedForAndAnUnmountedOneIs(t *testing.T) {
+	t.Parallel()
+	g, b := start(t, func(*api.Settings) {}), t.TempDir()
+	for _, root := range []string{g.Archive, b} {
+		for _, name := range []string{"run/emptied/f", "run/disk/f", "run/big"} {
+			g.Write(root, name, []byte("good"))
+		}
+		g.check(os.Truncate(root+"/run/big", 5<<30)) // too much to compare at the add
+	}
+	g.addOrigin("b", b)
+	g.add("run")
+	g.check(os.Remove(b+"/run/emptied/f"), os.Rename(b+"/run/disk", b+"/away"), os.Mkdir(b+"/run/disk", 0o755))
+	g.gives("good", g.add("run/emptied/f"), "run/emptied/f")
+	g.awaitsCopy(g.add("run/disk/f"), "run/disk/f")
 }
 
 func TestTheCopiesOfAListsFilesHaveTheirSay(t *testing.T) {
@@ -173,4 +243,34 @@ func TestAListNamesEachFileOnce(t *testing.T) {
 	g.check(os.Symlink("v2", g.Archive+"/latest"))
 	g.Write(g.Work, "list", []byte("latest/a\t1\nv2/a\t1\nlatest/b\t1\nnot/yet\t1\n"))
 	g.adds("latest/b not/yet v2/a", "--from", "list")
+}
+
+func TestAListWithTwinsNeedsTheOriginThatHasThem(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "x/a", []byte("1"))
+	g.Write(g.Archive, "y/a", []byte("1"))
+	b.down.Store(true)
+	for list, want := range map[string]string{
+		"v2/a\t1\nlatest/a\t1\n":                 "",
+		"x/a\t1\nlatest/a\t1\n":                  "",
+		"v2\t1\t00320032\nlatest\t1\t00320032\n": "",
+		"x/a\t1\ny/a\t1\n":                       "x/a y/a",
+		"v1/a\t1\nv2/a\t2\nv2/b\t2\n":            "v1/a v2/a v2/b",
+		"v1/a\t1\t00310031\nv2/a\t1\t00320032\n": "v1/a v2/a",
+	} {
+		g.Write(g.Work, "list", []byte(list))
+		if want == "" {
+			g.refuses("one may be a link to the other, and the origin b", "dataset", "add", "d", "--from", "list")
+		} else {
+			g.adds(want, "--from", "list")
+		}
+	}
+	g.Run("admin", "node", "drain", "b")
+	g.Write(g.Work, "list", []byte("v2/a\t1\nlatest/a\t1\n"))
+	g.Eventually("the drain to count", func() bool {
+		_, _, code := g.Try("dataset", "add", "d", "--from", "list")
+		return code == 0
+	})
 }

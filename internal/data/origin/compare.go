@@ -25,6 +25,7 @@ import (
 
 // With no checksum in the catalogue, nothing says which of two copies that differ is the file. So before a copy
 // gives a file its hash, every other copy that can be read must agree, and those that are known of are waited for.
+// An archive's own checksum can condemn its copy, but excuses no other: it may be made from that copy, and of an old version.
 
 const (
 	hashHold = time.Second // for which a call waits for its reading
@@ -90,7 +91,7 @@ func (t *trees) hashing(req *api.HashRequest) *preparation {
 	return p
 }
 
-// hashAsItIs fails for a copy that lacks the checksum that its archive keeps, or with none, differs from another data server's.
+// hashAsItIs fails for a copy that lacks the checksum that its archive keeps, or differs from another data server's.
 // It keeps nothing, and reports nothing.
 func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) (*content.Tree, error) {
 	name, err := archive.Clean(file.GetPath())
@@ -102,15 +103,17 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 		return nil, err
 	}
 	listed, err := t.look(ctx, name)
-	if err != nil {
+	if errors.Is(err, archive.ErrUnproven) && archive.Gone(ctx, t.archive, name) {
+		return nil, archive.ErrMissing
+	} else if err != nil {
 		return nil, err
 	}
 	t.settle(p, listed)
 	tree, sum, err := hashCopy(ctx, p, t.archive, file)
-	if err == nil && kept != nil && *kept != sum {
-		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
-	} else if err == nil && kept == nil && hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
+	if err == nil && hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
 		err = errCopiesDiffer
+	} else if err == nil && kept != nil && *kept != sum {
+		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
 	}
 	return tree, cmp.Or(err, ctx.Err())
 }
@@ -168,14 +171,14 @@ func (p poll) dissent(hash content.Hash) string {
 }
 
 // startPoll has the other origins read their copies. Its result waits for them, and adds this archive's own if it has several.
-// With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain. With whole, its archive has a checksum for it.
-func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, whole, strict bool) (func() (poll, error), error) {
+// With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain.
+func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, strict bool) (func() (poll, error), error) {
 	var hashes poll
 	var err error
 	var asking sync.WaitGroup
 	first := make(chan error, 2)
 	asking.Go(func() {
-		hashes, err = t.askOrigins(ctx, file, whole, strict, sync.OnceFunc(func() { first <- nil }))
+		hashes, err = t.askOrigins(ctx, file, strict, sync.OnceFunc(func() { first <- nil }))
 		first <- err
 	})
 	if strict {
@@ -197,12 +200,12 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 }
 
 // askOrigins calls begun once the others are reading. It does without one that is away or stays silent, unless with strict the leader awaits it.
-func (t *trees) askOrigins(ctx context.Context, file *api.File, whole, strict bool, begun func()) (poll, error) {
+func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, begun func()) (poll, error) {
 	hashes, d := poll{}, t.node.Directory()
 	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
 		return hashes, nil
 	}
-	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text(), Whole: whole}
+	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text()}
 	for moved, failures := time.Now(), 0; ; {
 		resp, err := t.copies.Compare(ctx, req)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5

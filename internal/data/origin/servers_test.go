@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"hash/adler32"
 	"io"
 	"testing"
 
@@ -20,13 +21,14 @@ func (d dataServer) Read(context.Context, string, int64, int64) (io.ReadCloser, 
 	return io.NopCloser(bytes.NewReader(d.data)), int64(len(d.data)), nil
 }
 
-// A cluster keeps no checksums, and sends readers to its first server.
+// A cluster may tell a checksum, and sends readers to its first server.
 type cluster struct {
 	archive.Archive
 	servers []archive.Source
+	sum     *uint32
 }
 
-func (c cluster) Adler32(context.Context, string) (*uint32, error) { return nil, nil }
+func (c cluster) Adler32(context.Context, string) (*uint32, error) { return c.sum, nil }
 
 func (c cluster) List(_ context.Context, name string, fn func(archive.Entry) error) error {
 	return fn(archive.Entry{Path: name, Copies: c.servers})
@@ -38,10 +40,16 @@ func (c cluster) Read(ctx context.Context, name string, from, size int64) (io.Re
 
 func TestAnOriginTellsAHashOnlyIfItsDataServersAgree(t *testing.T) {
 	t.Parallel()
+	for _, sum := range []*uint32{nil, new(adler32.Checksum([]byte("good")))} {
+		tellsAHashOnlyIfTheyAgree(t, sum)
+	}
+}
+
+func tellsAHashOnlyIfTheyAgree(t *testing.T, sum *uint32) {
 	for second, differ := range map[string]bool{"good": false, "goof": true} {
 		s := &server{trees: &trees{
 			life:      t.Context(),
-			archive:   cluster{servers: []archive.Source{dataServer{data: []byte("good")}, dataServer{data: []byte(second)}}},
+			archive:   cluster{servers: []archive.Source{dataServer{data: []byte("good")}, dataServer{data: []byte(second)}}, sum: sum},
 			preparing: preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}},
 			hashings:  hashings{byRound: map[string]hashing{}},
 		}}

@@ -132,7 +132,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 	for range mostHashings {
 		others := func() (poll, error) { return nil, nil }
 		if unchecked {
-			if others, err = t.startPoll(ctx, p, file, listed, adler32 != nil, file.GetSize() > 0 && listed.Size == file.GetSize()); err != nil {
+			if others, err = t.startPoll(ctx, p, file, listed, file.GetSize() > 0 && listed.Size == file.GetSize()); err != nil {
 				return nil, err
 			}
 		}

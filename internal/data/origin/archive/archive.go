@@ -63,6 +63,8 @@ type Entry struct {
 	Linked bool
 	// Copies are the servers that each hold the file.
 	Copies []Source
+
+	holders []holder // folders above it
 }
 
 // Same reports whether two listings of a path show no change.
@@ -99,6 +101,8 @@ type Config struct {
 	CA string
 	// Roster names the file in which an XRootD cluster's data servers are remembered.
 	Roster string
+	// Folders names the folder in which those that have had files are remembered.
+	Folders string
 	// Dial makes the connections; nil dials directly.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -112,7 +116,9 @@ func Open(cfg Config) (Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return guard(b, cfg.Remote()), nil
+	g := guard(b, cfg.Remote())
+	g.holders = holders(cfg.Folders)
+	return g, nil
 }
 
 func openBackend(cfg Config) (backend, error) {

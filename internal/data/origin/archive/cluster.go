@@ -155,6 +155,7 @@ func addCopy(file *Entry, other Entry, at webDAV) (*Entry, error) {
 		return nil, fmt.Errorf("%q %w: it has %d bytes on %s, and %d in another copy", file.Path, ErrInvalid, other.Size, at.base.Host, file.Size)
 	}
 	file.Copies, file.Settle, file.Weak = append(file.Copies, at), max(file.Settle, other.Settle), file.Weak || other.Weak
+	file.holders = slices.Concat(file.holders, other.holders)
 	file.Mark = stamp(fmt.Sprint(file.Mark, other.Stamp, other.Mark))
 	return file, nil
 }

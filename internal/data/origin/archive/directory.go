@@ -121,7 +121,36 @@ func (d directory) List(ctx context.Context, name string, found func(Entry) erro
 		link, err := root.Lstat(above)
 		linked = err == nil && link.Mode().Type() == fs.ModeSymlink
 	}
-	return walk(ctx, root, name, info, linked, nil, found)
+	var folder string
+	var held []holder
+	return walk(ctx, root, name, info, linked, nil, func(e Entry) error {
+		if !e.EmptyFolder && path.Dir(e.Path) != folder { // after the file, whose look-up may have mounted the disk
+			folder, held = path.Dir(e.Path), nil
+			for above := folder; above != "."; above = path.Dir(above) {
+				held = append(held, holder{d.String(), above, folderID(root, above)})
+			}
+		}
+		e.holders = held
+		return found(e)
+	})
+}
+
+func (d directory) identify(_ context.Context, folder string) string {
+	root, err := os.OpenRoot(string(d))
+	if err != nil {
+		return ""
+	}
+	defer root.Close()
+	return folderID(root, folder)
+}
+
+func folderID(root *os.Root, folder string) string {
+	info, err := root.Stat(folder)
+	if err != nil {
+		return ""
+	}
+	st := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprint(st.Dev, st.Ino)
 }
 
 // walk follows symlinks, but not back into a folder that it is in. A link that

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -41,8 +42,9 @@ const proofLife = time.Second
 // guarded is the Archive that callers get, whatever its kind.
 type guarded struct {
 	backend
-	remote bool
-	served witnesses
+	remote  bool
+	served  witnesses
+	holders holders
 
 	mu     sync.Mutex
 	recent map[[2]string]seenFolder // by volume and folder
@@ -69,10 +71,17 @@ func (g *guarded) List(ctx context.Context, name string, found func(Entry) error
 	if err := g.confine(name); err != nil {
 		return err
 	}
+	var last []holder
 	err := g.backend.List(ctx, name, func(e Entry) error {
 		if !e.EmptyFolder {
 			g.served.add(e.Path)
 		}
+		for _, h := range e.holders {
+			if !slices.Contains(last, h) {
+				g.holders.add(h)
+			}
+		}
+		last, e.holders = e.holders, nil
 		return found(e)
 	})
 	if errors.Is(err, ErrMissing) {
@@ -93,7 +102,7 @@ func (g *guarded) Read(ctx context.Context, name string, offset, length int64) (
 		return r, size, err
 	}
 	err = g.prove(ctx, name, false)
-	if errors.Is(err, errUnlisted) && g.servesNeighbour(ctx, name) {
+	if errors.Is(err, errUnlisted) && g.servesAny(ctx, g.served.nearest(name)) {
 		err = missing(name)
 	}
 	return nil, 0, err
@@ -106,9 +115,9 @@ func (g *guarded) Adler32(ctx context.Context, name string) (*uint32, error) {
 	return g.backend.Adler32(ctx, name)
 }
 
-// servesNeighbour is the proof that a server without listings can give: it still serves a file that lies nearby.
-func (g *guarded) servesNeighbour(ctx context.Context, name string) bool {
-	for _, neighbour := range g.served.nearest(name) {
+// servesAny is the proof that a server without listings can give: it still serves a file that lies nearby.
+func (g *guarded) servesAny(ctx context.Context, neighbours []string) bool {
+	for _, neighbour := range neighbours {
 		if r, _, err := g.backend.Read(ctx, neighbour, 0, 0); err == nil {
 			return r.Close() == nil
 		}
@@ -168,12 +177,21 @@ func absent(v volume, name string, entriesOf func(folder, child string) (map[str
 		case len(entries) == 0 && folder == ".":
 			return unproven(name, "the archive is empty on %s; is it mounted? If it is meant to be empty, make a folder in it", v)
 		case len(entries) == 0:
-			return unproven(name, "the folder %q is empty on %s; is it mounted? If it is meant to be empty, remove it or put a file in it", folder, v)
+			return unproven(name, "%w", emptyFolder{folder, v})
 		case entries[path.Base(child)] || child == ".":
 			return unproven(name, "%s has an entry %q, which is a broken link, or is out of reach for now", v, child)
 		}
 		return nil
 	}
+}
+
+type emptyFolder struct {
+	name string
+	on   volume
+}
+
+func (e emptyFolder) Error() string {
+	return fmt.Sprintf("the folder %q is empty on %s; is it mounted? If it is meant to be empty, remove it or put a file in it", e.name, e.on)
 }
 
 func unproven(name, format string, args ...any) error {
@@ -200,15 +218,20 @@ func (w *witnesses) add(name string) {
 
 // nearest returns a few others, from the nearest folder above name that has any.
 func (w *witnesses) nearest(name string) (near []string) {
+	for child := name; child != "." && len(near) == 0; child = path.Dir(child) {
+		near = w.beside(child)
+	}
+	return near
+}
+
+// beside returns a few that are under the folder of a name, and not under the name.
+func (w *witnesses) beside(name string) (near []string) {
 	const most = 8
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for folder := name; folder != "." && len(near) == 0; {
-		folder = path.Dir(folder)
-		for _, other := range w.names {
-			if other != "" && other != name && within(other, folder) && len(near) < most {
-				near = append(near, other)
-			}
+	for _, other := range w.names {
+		if other != "" && !within(other, name) && within(other, path.Dir(name)) && len(near) < most {
+			near = append(near, other)
 		}
 	}
 	return near
