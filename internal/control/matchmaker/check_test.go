@@ -80,7 +80,7 @@ func TestASiteThatLendsNeedsACacheAndARelayThatStays(t *testing.T) {
 			s.Nodes[relay].Node.Draining, s.Sites[0].Draining, s.Sites[0].BusyPilots = true, true, map[string]uint32{"eu": 1}
 		}, 1},
 		"a moved site's job runs": {func(s *api.GridState) {
-			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_RELAY, Region: "us", Draining: true}, Up: true})
+			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Name: "far", Role: api.Role_ROLE_RELAY, Region: "us", Draining: true}, Up: true})
 			s.Sites[0].BusyPilots = map[string]uint32{"us": 1}
 		}, 1},
 		"a drained site's job keeps its relay": {func(s *api.GridState) { s.Sites[0].Draining, s.Sites[0].BusyPilots = true, map[string]uint32{"eu": 1} }, 0},
