@@ -36,10 +36,12 @@ func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) 
 }
 
 // A program that leaves a held-up read in order to save looks just like one whose timer ended the read, so its save is lost.
-// It is then asked sooner, until a save falls between two hold-ups.
+// It is then asked sooner, until a save falls between two hold-ups. If none does it is asked ever later, until it ends first.
 
-// mostLostSaves is how many an attempt may lose in a row.
+// mostLostSaves is how often in a row it is asked sooner.
 const mostLostSaves = 6
+
+var errSavesLost = errors.New("each time the program left a read that the caches had held up, so it is now asked to save less often")
 
 // lostSave reports whether the run answered our SIGTERM with a save that a read has spoilt.
 func (e ending) lostSave(err error) bool {

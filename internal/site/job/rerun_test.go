@@ -147,7 +147,19 @@ func TestAProgramSavesThoughEveryReadIsHeldUp(t *testing.T) {
 	needCurl(t)
 	m := newMachine(t)
 	m.runner.cfg.Source = sluggish{m}
-	if o := m.run(leavingARead(m, 0.1)); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+	b := leavingARead(m, 0.1)
+	b.Needs = &api.Needs{TimeS: 1} // it never ends without a save
+	if o := m.run(b); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 		t.Skip("expected failure: ", o.GetReason())
 	}
+}
+
+func TestAJobEndsThoughEverySaveIsLostToARead(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.runner.cfg.Source = sluggish{m}
+	b := leavingARead(m, 0.1)
+	b.Program.Command[2] = `mkfifo p; curl -s $1 >p & exec 3<p; head -c 1 <&3 >/dev/null
+trap 'echo >ckpt/n; exit 85' TERM; sleep 1 & wait $!; tail -c 1 <&3 >out & wait $!`
+	m.run(b).gives(map[string]string{"out": "A"})
 }

@@ -88,9 +88,13 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 			saved, err = a.keepState(end)
 		}
 		switch {
-		case end.lostSave(err) && lost < mostLostSaves && !a.opts.Notice.given():
-			lost++
-			a.shorten(cmp.Or(a.shortened, interval))
+		case end.lostSave(err) && !a.opts.Notice.given():
+			if lost++; lost <= mostLostSaves {
+				a.shorten(cmp.Or(a.shortened, interval))
+			} else {
+				a.shortened, interval = 0, 2*interval
+				a.meter.noteUnsaved(errSavesLost)
+			}
 			a.fallBack()
 			if err := a.warmAbandoned(ctx); err != nil {
 				return err
