@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of 215, such a merge has the limits of a whole job (`queue/piece.go`). No promise is broken.
 
-**Still open.** No fix was tried, for lack of time. To try: add the parts' size to the disk in this case too.
+**Fix.** A merge that has run out of disk gets twice its parts beside its disk for its last try: here 10, 20 and 56 MB. Earlier tries ask for no more than the whole job would.
 
-**Test.** `known-issues/1588-merge-has-less-room.py`, which is expected to fail.
+**Test.** The queue's story `merge-room`.
+
+**Cost.** That last try fits fewer pilots, as in 0.5.0, and waits if none is so large.

@@ -54,7 +54,9 @@ func (j *Job) Piece(first, end uint32) *Piece {
 		}
 		// The disk that the job asked for covers its steps' outputs and their merge, as when it is whole, unless the parts
 		// alone pass it. Raises have no say in this, so that each adds to what the merge had.
-		if parts > j.asked.GetResources().GetDiskBytes() {
+		// One that has run out of disk gets the room too for its last try, when a larger pilot is better than failing.
+		ranOut := slices.ContainsFunc(p.Earlier, func(r *Run) bool { return r.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_OUT_OF_DISK })
+		if parts > j.asked.GetResources().GetDiskBytes() || ranOut && p.Tries >= Tries-1 {
 			p.Room = 2 * parts // the result may be as large as its parts
 		}
 	case j.Room > 0:
