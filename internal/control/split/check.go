@@ -27,6 +27,7 @@ const (
 	MaxPlanBytes = 256 << 20 // its jobs' inputs, at about 8 bytes each, and their arguments
 	maxSpecBytes = 256 << 10 // of what all its jobs share, and of each job's own
 	maxSlices    = 10_000
+	maxParts     = 50_000 // whose names fit the 2 MiB that Linux allows a command
 	maxName      = 200
 	maxTags      = 32
 	maxCores     = 4096
@@ -268,10 +269,20 @@ func checkJob(p *api.Program, args []string, inputs int) error {
 	case p.GetSlices() == 0 && has("{slice}"):
 		return invalid("the command has {slice}, and the task has no --slices")
 	}
-	if steps := api.StepsOf(p, args, make([]int64, inputs)).Count(); steps > 1 && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps() {
+	steps := api.StepsOf(p, args, make([]int64, inputs)).Count()
+	if steps > maxParts && mergesEveryStep(p) {
+		return invalid("a job would have %d steps, and one --merge takes at most %d parts: split the task into more jobs, and join those with `tess merge`", steps, maxParts)
+	}
+	if steps > 1 && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps() {
 		return invalid("a job runs the command %d times, and each run writes its outputs: add --merge CMD to combine them, or --keep-steps", steps)
 	}
 	return nil
+}
+
+// mergesEveryStep reports whether some run of the merge is sure to get a part from each step.
+func mergesEveryStep(p *api.Program) bool {
+	fixed := func(output string) bool { return !glob.IsPattern(output) }
+	return len(p.GetMerge()) > 0 && p.GetEntries() == "" && slices.ContainsFunc(p.GetOutputs(), fixed)
 }
 
 // CleanPath gives the one spelling of a path in the archive.
