@@ -8,16 +8,17 @@ With `--save-signal`, a resumed log repeated 2 to 5 of 6,000 lines.
 
 **Cause.** The log was saved when the pilot next looked, some time after the rename. Only a line inside the log told of a cut. A log could not go back past a save, which might still be reading it.
 
-**Fix.** `get` lists cut logs and does not call them complete, and the leader refuses one as an input. Going back copies what stays.
+**Fix.** `get` lists cut logs and does not call them complete, and the leader refuses one as an input. Both look for the line in its text, since `max_log` may have changed. Going back copies what stays.
 Before a live save the pilot empties the program's pipes, so the save has every line that reached them before the rename.
 
-**Test.** `TestNothingIsOmittedInSilence`, `TestWhatAStepPrintedGoesWithItEvenIfItHadSaved`, `TestTruncatingALogLeavesItsSnapshotsGood`.
+**Test.** `TestNothingIsOmittedInSilence`, `TestACutLogIsKnownWhateverTheLimitIsNow`, `TestWhatAStepPrintedGoesWithItEvenIfItHadSaved`, `TestTruncatingALogLeavesItsSnapshotsGood`.
 
-**Cost.** `get` reads each log once more. A task that is merely talkative has `complete: false`. Not measured.
+**Cost.** `get` reads each log once more, and the leader reads each that is picked as an input. A task that is merely talkative has `complete: false`. Not measured.
 
-**Still open.** The leader knows a cut log by its size, so not after `max_log` has changed. With `--save-signal` a resumed log repeats what was printed between the rename and the pilot's next look.
+**Still open.** With `--save-signal` a resumed log repeats what was printed between the rename and the pilot's next look.
 `TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt` is expected to fail, and so is `known-issues/211-resumed-log-repeats-lines.py`.
 
 **The attempt that failed.** The rename and the printing reach the pilot by different ways, with no order between them. To make one, the kernel stopped the program's first process from within the rename (`F_NOTIFY`, with `SIGSTOP` as its signal), and the pilot marked the logs and let it go on.
 That was exact for one thread that flushes first. But a second thread that saves ran on, and still repeated lines (1481). A program that flushes just after its rename lost a whole buffer (1482). The stop broke system calls in sound programs, and a wrong result was committed (1483). So it was taken out.
 Even a mark exactly at the rename, with no stop, would bring back 1482: only the program knows which lines its state accounts for.
+A program that renames and then flushes earlier lines, and one that renames and then prints later ones, make the same system calls, so every mark is wrong for one of them.

@@ -70,8 +70,8 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 				} else if !picked {
 					continue
 				}
-				if (f.Name == "stdout" || f.Name == "stderr") && f.Size == svc.settings().GetMaxLogBytes()+int64(len(api.LogCut)) {
-					return invalid("the %s of job %s passed the grid's max_log, so its middle is missing: have the program write it to a file", f.Name, o.name)
+				if err := svc.checkUncut(ctx, o, f); err != nil {
+					return err
 				}
 				o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
 			}
