@@ -15,3 +15,4 @@
 **Cost.** The tester's job ends in 38 s, against 37 s on 0.5.0. If the late answer came of a long event and not of the start, a reclaim can cost that much more.
 
 **Still open.** A program whose start takes just under an interval answers on time, so nothing shows how little it has done. Asking sooner would avoid the stop, but is the attempt that failed. Its script is in `known-issues/`.
+To the pilot it looks like one that starts at once and works until it answers, which more time would put over an interval ahead.
