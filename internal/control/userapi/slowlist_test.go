@@ -2,6 +2,7 @@ package userapi_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -52,6 +53,7 @@ func TestAListAsksAboutReadAndNewFilesTogether(t *testing.T) {
 	var begun sync.Map
 	var alone atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body) // until then, a server does not notice that its caller has left
 		if mine, ok := asked[r.URL.Path]; ok {
 			if _, again := begun.LoadOrStore(r.URL.Path, true); !again {
 				close(mine)
