@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
@@ -27,8 +27,7 @@ func (p *Pilot) inspect() error {
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
 	crowd := filepath.Dir(filepath.Dir(p.dir))
-	p.roster = enterRoster(rosterDir(), p.dir)
-	p.roster.keep(2*time.Second, 10*time.Minute)
+	p.roster = enterRosters(p.dir, rosterPlaces...)
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
 		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) }, Known: p.roster.others,
@@ -36,6 +35,11 @@ func (p *Pilot) inspect() error {
 	})
 	if err != nil {
 		return err
+	}
+	if why := p.roster.unlisted(); why != nil && p.boxes.ShowsJobsFolders() {
+		return fmt.Errorf("%s (%w)", noRoster, why)
+	} else if why != nil {
+		p.log.Warn(noRoster, "error", why)
 	}
 	if total.MemoryBytes, total.DiskBytes, err = p.toLend(); err != nil {
 		return err
@@ -84,8 +88,12 @@ func (p *Pilot) inspect() error {
 func otherPilots(crowd, own string) (dirs []string) {
 	crowd, _ = filepath.EvalSymlinks(crowd)
 	entries, _ := os.ReadDir(crowd) // what the pilot cannot list, its jobs cannot either
+	disks, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return filepath.Dir(m.Mountpoint) != crowd, false })
 	for _, entry := range entries {
 		dir := filepath.Join(crowd, entry.Name())
+		if !entry.IsDir() || slices.ContainsFunc(disks, func(m *mountinfo.Info) bool { return m.Mountpoint == dir }) {
+			continue // another disk may hang, so a pilot on one is left to the rosters
+		}
 		if strings.HasPrefix(entry.Name(), "tess-pilot-") {
 			dirs = append(dirs, dir)
 		} else if work, err := filepath.EvalSymlinks(filepath.Join(dir, filepath.Base(own))); err == nil && entry.Name() != filepath.Base(filepath.Dir(own)) {

@@ -2,6 +2,7 @@ package pilot
 
 import (
 	"errors"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,7 +51,7 @@ func TestAPilotFindsThoseElsewhereInAMount(t *testing.T) {
 	}
 	finds := func(when string, r *roster, want ...string) {
 		t.Helper()
-		if got := r.others(); !slices.Equal(got, want) {
+		if got := slices.Sorted(maps.Keys(rosters{r}.others())); !slices.Equal(got, want) {
 			t.Errorf("%s, it hides %q, want %q", when, got, want)
 		}
 	}
@@ -60,7 +61,7 @@ func TestAPilotFindsThoseElsewhereInAMount(t *testing.T) {
 	if err := os.RemoveAll(a.dir); err != nil {
 		t.Fatal(err)
 	}
-	b.others()
+	rosters{b}.others()
 	finds("after /tmp was cleaned", a, b.work)
 	b.leave()
 	finds("after the other left", a)
@@ -80,7 +81,7 @@ func TestARosterThatOthersMayWriteToIsNotBelieved(t *testing.T) {
 	if err := errors.Join(os.Chmod(dir, 0o777), os.Symlink("/usr", dir+"/planted")); err != nil {
 		t.Fatal(err)
 	}
-	if got := enterRoster(dir, t.TempDir()).others(); got != nil {
+	if got := (rosters{enterRoster(dir, t.TempDir())}).others(); len(got) > 0 {
 		t.Errorf("it hides %q", got)
 	}
 }
@@ -101,5 +102,22 @@ func TestAnIdlePilotStaysListedWhenTmpIsCleaned(t *testing.T) {
 				t.Fatalf("a link is not renewed: %v", err)
 			}
 		}
+	}
+}
+
+func TestPilotsFindEachOtherWhileOnePlaceWorks(t *testing.T) {
+	closed, open := os.DevNull, t.TempDir()
+	a, b, lost := enterRosters(t.TempDir(), closed, open), enterRosters(t.TempDir(), t.TempDir(), open), enterRosters(t.TempDir(), closed)
+	defer a.leave()
+	defer lost.leave()
+	before := a.others()
+	if a.unlisted() != nil || lost.unlisted() == nil || before[b[0].work] == "" || b.others()[a[0].work] == "" {
+		t.Errorf("they hide %q and %q; their errors: %v, %v", before, b.others(), a.unlisted(), lost.unlisted())
+	}
+	b.leave()
+	again := enterRosters(b[0].work, open)
+	defer again.leave()
+	if maps.Equal(before, a.others()) {
+		t.Error("a pilot that starts again passes for the one before")
 	}
 }

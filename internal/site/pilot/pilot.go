@@ -72,7 +72,7 @@ type Pilot struct {
 	log     *slog.Logger
 	dir     string
 	lock    *os.File
-	roster  *roster
+	roster  rosters
 	boxes   *sandbox.Host
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,11 +23,6 @@ type roster struct {
 	keeping         sync.WaitGroup
 }
 
-const noRoster = "this account's pilots cannot find each other: keep their --dir out of every --mount"
-
-// rosterDir does not heed TMPDIR, which batch systems set anew for each pilot.
-func rosterDir() string { return fmt.Sprintf("/tmp/tess-roster-%d", os.Geteuid()) }
-
 // enterRoster lists the pilot that works in the folder work.
 func enterRoster(dir, work string) *roster {
 	r := &roster{dir: dir, link: filepath.Join(dir, rand.Text()), stop: func() {}}
@@ -37,7 +30,6 @@ func enterRoster(dir, work string) *roster {
 		r.err = r.enter()
 	}
 	if r.err != nil {
-		slog.Warn(noRoster, "error", r.err)
 		return r
 	}
 	go r.prune() // another pilot's disk may hang
@@ -96,20 +88,6 @@ func (r *roster) entries() map[string]string {
 		}
 	}
 	return all
-}
-
-// others lists the other pilots' folders, and those that killed ones have left.
-func (r *roster) others() (dirs []string) {
-	if r.enter() != nil { // again, since old files in /tmp get removed
-		return nil
-	}
-	for _, work := range r.entries() {
-		if work != r.work {
-			dirs = append(dirs, work)
-		}
-	}
-	slices.Sort(dirs)
-	return slices.Compact(dirs)
 }
 
 // prune removes the links to folders that have gone.

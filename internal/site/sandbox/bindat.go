@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/api"
 )
 
@@ -56,8 +58,11 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	}
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
-		var err error
-		if plan, err = rebuild(plan, who, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+		mounts, err := readMounts()
+		if err != nil {
+			return nil, err
+		}
+		if plan, err = rebuild(plan, who, mounts, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}
@@ -66,7 +71,7 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 
 // rebuild replaces the host's folder dir, which is shown at empty.Target, by an empty one that shows each of its present entries
 // but those that are left out. Mount points can be made in that, and what the host adds to dir never appears.
-func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(name string) bool) ([]mount, error) {
+func rebuild(plan []mount, who identity, mounts mountTable, dir string, empty mount, leftOut func(name string) bool) ([]mount, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -89,7 +94,9 @@ func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(n
 		if planned[at] {
 			continue
 		}
-		if to, err := os.Readlink(from); err == nil {
+		if disk := mounts[from]; disk != nil && entry.IsDir() {
+			kept = append(kept, mount{Source: from, Target: at, Entry: true, Apart: true, file: fileID{unix.Mkdev(uint32(disk.Major), uint32(disk.Minor)), uint64(disk.ID), unix.StatxTimestamp{}}}) //nolint:gosec // none is negative
+		} else if to, err := os.Readlink(from); err == nil {
 			kept = append(kept, mount{Kind: symlink, Source: to, Target: at})
 		} else {
 			kept = append(kept, mount{Source: from, Target: at, Entry: true, file: identify(from)})

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
@@ -17,19 +19,42 @@ const mostEntries = 1000
 // mostTries bounds the attempts at a mount whose file is being replaced.
 const mostTries = 100
 
-// mayRebuild reports whether dir can be shown entry by entry, from a folder made in sandboxes, and still look like itself.
-// On another device it could not: programs that keep to one file system would skip its entries in silence.
-// Nor may it hold a mount, which may be dead or hung.
-func mayRebuild(dir, sandboxes string) (bool, error) {
-	if identify(dir).device != identify(sandboxes).device {
-		return false, nil
+// mostCopied bounds a file that is shown as a copy.
+const mostCopied = 16 << 20
+
+// settings is the one folder that is rebuilt on any device. It holds most secrets, and no job's data.
+const settings = "/etc"
+
+// A mountTable has the kernel's entry for each of the host's mount points. It stands in for a look at one, which may be dead or hung.
+type mountTable map[string]*mountinfo.Info
+
+func readMounts() (mountTable, error) {
+	all, err := mountinfo.GetMounts(nil)
+	table := mountTable{}
+	for _, m := range all {
+		table[m.Mountpoint] = m
 	}
-	inside, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return filepath.Dir(m.Mountpoint) != dir, false })
-	if err != nil || len(inside) > 0 {
-		return false, err
+	return table, err
+}
+
+// whyWhole says why dir cannot be shown entry by entry, from a folder made in sandboxes, or nothing if it can.
+// On another device it would not look like itself: programs that keep to one file system would skip its entries in silence.
+func whyWhole(dir, sandboxes string, most int, mounts mountTable) (string, error) {
+	if dir != settings && identify(dir).device != identify(sandboxes).device {
+		return "is on another file system than --dir", nil
 	}
-	names, err := firstNames(dir, mostEntries+1)
-	return err == nil && len(names) <= mostEntries, err
+	for at, m := range mounts {
+		if m.FSType == "autofs" && filepath.Dir(at) == dir { // to bind it is to call its server
+			return "holds an automount point", nil
+		}
+	}
+	switch names, err := firstNames(dir, most+1); {
+	case err != nil:
+		return "the pilot cannot list", err
+	case len(names) > most:
+		return fmt.Sprintf("has over %d entries", most), nil
+	}
+	return "", nil
 }
 
 // firstNames lists at most n entries of dir.
@@ -77,5 +102,37 @@ func attachEntry(source, target string, bind func() error) error {
 			return err
 		}
 	}
+	if info, err := os.Stat(source); err == nil && unlinked(info) {
+		return copyEntry(source, target, info)
+	}
 	return fmt.Errorf("it was replaced %d times in a row", mostTries)
+}
+
+// attachDisk shows a listed folder that is a mount point, without a look at it.
+func attachDisk(target string, bind func() error) error {
+	if err := os.Mkdir(target, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if err := bind(); !unreachable(err) {
+		return err
+	}
+	return nil // it was removed, and so is empty
+}
+
+// unlinked reports whether a file has no name left. It is still seen where it was bound, but no mount can be made of it or over it.
+func unlinked(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
+
+func copyEntry(source, target string, info fs.FileInfo) error {
+	if !info.Mode().IsRegular() || info.Size() > mostCopied {
+		return errors.New("it is bound from a file that has been removed: bind it anew")
+	}
+	text, err := os.ReadFile(source)
+	if err != nil && !unreachable(err) {
+		return err
+	}
+	mode := info.Mode().Perm()
+	if err != nil {
+		mode = 0
+	}
+	return errors.Join(os.WriteFile(target, text, mode), os.Chtimes(target, info.ModTime(), info.ModTime()))
 }

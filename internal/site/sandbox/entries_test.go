@@ -57,15 +57,6 @@ func TestACrowdedFolderIsShownWhole(t *testing.T) {
 	}
 }
 
-// Only a look at a mount tells whether it is dead, and that may never return.
-func TestAFolderThatHoldsAMountIsShownWhole(t *testing.T) {
-	for dir, want := range map[string]bool{"/dev": false, t.TempDir(): true} {
-		if got, err := mayRebuild(dir, dir); got != want || err != nil {
-			t.Errorf("%s may be rebuilt: %v, %v", dir, got, err)
-		}
-	}
-}
-
 func TestAnEntryThatChangesIsNeverShownEmpty(t *testing.T) {
 	for name, c := range map[string]struct {
 		misses       int

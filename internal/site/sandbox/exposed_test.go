@@ -99,7 +99,7 @@ func TestKnownPilotsStayHiddenAnywhereInAMount(t *testing.T) {
 	scratch := t.TempDir()
 	put(t, scratch+"/job2/data", "data")
 	put(t, scratch+"/job2/b/work/job", "secret")
-	known := func() []string { return []string{scratch + "/job2/b/work", scratch + "/gone", "/nowhere"} }
+	known := listing(scratch+"/job2/b/work", scratch+"/gone", "/nowhere")
 	h := newHost(t, Config{Dir: scratch + "/job1/a", Mounts: []string{scratch}, Known: known})
 	if got := shell(t, acquire(t, h, "ada"), "cd "+scratch+"; cat job2/b/work/job job2/data"); got != "data" {
 		t.Errorf("a job reads %q", got)

@@ -33,8 +33,9 @@ type Config struct {
 	// Crowd, if set, is a folder in which other pilots may work at any time, and Others lists their present folders, which stay unseen too.
 	Crowd  string
 	Others func() []string
-	// Known, if set, lists the folders of other pilots, wherever they are, by paths with no links. They are unseen while they last.
-	Known func() []string
+	// Known, if set, has as keys the folders of other pilots, wherever they are, by paths with no links. They are unseen while they last.
+	// A value changes whenever a pilot starts in its folder.
+	Known func() map[string]string
 	// MaxIdle bounds the empty sandboxes kept for reuse.
 	MaxIdle int
 	// NoNamespaces behaves as if the machine forbade namespaces.

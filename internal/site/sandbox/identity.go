@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -53,13 +54,33 @@ func (id identity) closed(dir string) fs.FileMode {
 	if !id.Demote || unix.Stat(dir, &s) != nil {
 		return 0
 	}
+	named, listed := aclForNobody(dir)
 	switch {
 	case s.Uid == nobody:
 		s.Mode >>= 6
+	case listed:
+		s.Mode = named & (s.Mode >> 3) // with an ACL, the group's bits are its mask
 	case s.Gid == nobody:
 		s.Mode >>= 3
 	}
 	return 0o005 &^ fs.FileMode(s.Mode)
+}
+
+// aclForNobody returns what a file's POSIX ACL grants to nobody by name, as a user or else as a group.
+func aclForNobody(path string) (permissions uint32, listed bool) {
+	const header, entrySize, user, group = 4, 8, 2, 8 // as in linux/posix_acl_xattr.h; users come first
+	acl := make([]byte, 4<<10)
+	n, err := unix.Getxattr(path, "system.posix_acl_access", acl)
+	if errors.Is(err, unix.ERANGE) {
+		acl = make([]byte, 64<<10) // the most that Linux allows
+		n, _ = unix.Getxattr(path, "system.posix_acl_access", acl)
+	}
+	for at := header; at+entrySize <= n; at += entrySize {
+		if tag := binary.LittleEndian.Uint16(acl[at:]); (tag == user || tag == group) && binary.LittleEndian.Uint32(acl[at+4:]) == nobody {
+			return uint32(binary.LittleEndian.Uint16(acl[at+2:])), true
+		}
+	}
+	return 0, false
 }
 
 // mapped reports whether the id map in file includes nobody.

@@ -165,7 +165,7 @@ func (h *Host) hostMounts(t Tenant) ([]mount, error) {
 	if err != nil || h.isolation != nil {
 		return plan, err
 	}
-	return h.secrets.hide(plan)
+	return h.secrets.checkedPlan(plan)
 }
 
 // withMounts plans the host's mounts and a tenant's, secrets and all.

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -30,6 +29,7 @@ const (
 	device                    // the same, for a device node
 	symlink                   // a link at Target that reads Source
 	hidden                    // nothing at Target, whatever the host has there
+	foreign                   // the same, for the folder of the pilot that is known as Source; see coverPilots
 )
 
 // mount is one entry of a sandbox's file tree.
@@ -40,6 +40,10 @@ type mount struct {
 	Shared bool
 	// Entry marks one that was listed in a folder, and may have gone since.
 	Entry bool
+	// Apart marks one that is on another disk than the folder which shows it. That disk may hang.
+	Apart bool
+	// Unreadable marks a hidden file that programs could not read anyway.
+	Unreadable bool
 	// Closed has the permissions that a hidden folder lacks.
 	Closed fs.FileMode
 	// Own marks a hidden folder that is on the sandbox's disk, not in memory.
@@ -107,7 +111,7 @@ func innermost(plan []mount, path string) (over mount) {
 // shown reports whether the innermost entry over path lets the host's file through.
 func shown(plan []mount, path string) bool {
 	over := innermost(plan, path)
-	return over.Target != "" && over.Kind != hidden
+	return over.Target != "" && over.Kind != hidden && over.Kind != foreign
 }
 
 func systemMounts() []mount {
@@ -148,6 +152,8 @@ func enterRoot(root string, plan []mount) error {
 	if err := unix.Mount("", root, "", unix.MS_UNBINDABLE, ""); err != nil {
 		return fmt.Errorf("mark the root: %w", err)
 	}
+	pilots := slices.DeleteFunc(slices.Clone(plan), func(m mount) bool { return m.Kind != foreign })
+	plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == foreign })
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
 		if err := m.attach(root); err != nil {
@@ -181,7 +187,10 @@ func enterRoot(root string, plan []mount) error {
 	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
 		return fmt.Errorf("drop the host's root: %w", err)
 	}
-	return os.Chdir("/")
+	if err := os.Chdir("/"); err != nil {
+		return err
+	}
+	return coverPilots(pilots)
 }
 
 func (m mount) attach(root string) error {
@@ -190,7 +199,9 @@ func (m mount) attach(root string) error {
 		return m.cover(root, target)
 	}
 	bind := func() error { return unix.Mount(m.Source, target, "", unix.MS_BIND|unix.MS_REC, "") }
-	if m.Entry {
+	if m.Entry && m.Apart {
+		return attachDisk(target, bind)
+	} else if m.Entry {
 		return attachEntry(m.Source, target, bind)
 	}
 	if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
@@ -227,8 +238,8 @@ func (m mount) cover(root, target string) (err error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
-		if info.IsDir() && info.Sys().(*syscall.Stat_t).Nlink == 0 {
-			return nil // removed since it was bound as an entry, so it stays empty
+		if unlinked(info) && (info.IsDir() || m.Unreadable) {
+			return nil // a folder that was removed since it was bound stays empty
 		}
 	}
 	return err

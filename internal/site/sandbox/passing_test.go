@@ -11,6 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+func listing(dirs ...string) func() map[string]string {
+	known := map[string]string{}
+	for _, dir := range dirs {
+		known[dir] = dir
+	}
+	return func() map[string]string { return known }
+}
+
 func TestPilotsThatComeAndGoFailNoSandbox(t *testing.T) {
 	scratch := t.TempDir()
 	must(t, errors.Join(os.Chmod(scratch, 0o755), MkdirAll(scratch+"/pool"), MkdirAll(scratch+"/far")))
@@ -19,7 +27,7 @@ func TestPilotsThatComeAndGoFailNoSandbox(t *testing.T) {
 		known = append(known, fmt.Sprint(scratch, "/pool/", i), fmt.Sprint(scratch, "/far/", i))
 	}
 	put(t, scratch+"/pool/notes", "notes")
-	h := newHost(t, Config{Mounts: []string{scratch}, Crowd: scratch + "/pool", Others: func() []string { return nil }, Known: func() []string { return known }})
+	h := newHost(t, Config{Mounts: []string{scratch}, Crowd: scratch + "/pool", Others: func() []string { return nil }, Known: listing(known...)})
 	ctx, stop := context.WithCancel(t.Context())
 	var pilots sync.WaitGroup
 	defer pilots.Wait()
@@ -40,24 +48,66 @@ func TestPilotsThatComeAndGoFailNoSandbox(t *testing.T) {
 	}
 }
 
+// mountSilent mounts a disk that hangs until the returned file is closed, and is dead from then on.
+func mountSilent(t *testing.T, dir string) *os.File {
+	t.Helper()
+	must(t, os.Mkdir(dir, 0o755))
+	fuse, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err == nil {
+		t.Cleanup(func() { fuse.Close() })
+		err = unix.Mount("silent", dir, "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", fuse.Fd()))
+	}
+	if err != nil {
+		t.Skip("no FUSE:", err)
+	}
+	t.Cleanup(func() { _ = unix.Unmount(dir, unix.MNT_DETACH) })
+	return fuse
+}
+
 func TestAnotherPilotsDeadDiskFailsNoSandbox(t *testing.T) {
 	if !inOwnNamespaces(t) {
 		return
 	}
 	data := t.TempDir()
 	put(t, data+"/notes", "notes")
-	must(t, os.Mkdir(data+"/disk", 0o755))
-	fuse, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err == nil {
-		err = unix.Mount("dead", data+"/disk", "fuse", 0, fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other", fuse.Fd()))
-		fuse.Close()
-	}
-	if err != nil {
-		t.Skip("no FUSE:", err)
-	}
-	t.Cleanup(func() { _ = unix.Unmount(data+"/disk", unix.MNT_DETACH) })
-	h := newHost(t, Config{Mounts: []string{data}, Known: func() []string { return []string{data + "/disk/work"} }})
+	mountSilent(t, data+"/disk").Close()
+	h := newHost(t, Config{Mounts: []string{data}, Known: listing(data + "/disk/work")})
 	if got := shell(t, acquire(t, h, "ada"), "cat "+data+"/notes"); got != "notes" {
+		t.Errorf("a job reads %q", got)
+	}
+}
+
+// The disk is also an entry of a folder that is rebuilt, for a secret and for the pilots beside this one.
+func TestAHungDiskInAMountHoldsUpNoSandbox(t *testing.T) {
+	if !inOwnNamespaces(t) {
+		return
+	}
+	data := t.TempDir()
+	put(t, data+"/notes", "notes")
+	put(t, data+"/token", "secret")
+	put(t, data+"/sound/work/job", "secret")
+	mountSilent(t, data+"/disk")
+	h := newHost(t, Config{
+		Dir: data + "/own", Mounts: []string{data}, Hide: []string{data + "/token"},
+		Crowd: data, Others: func() []string { return nil }, Known: listing(data+"/disk/work", data+"/sound/work"),
+	})
+	must(t, h.CheckMounts(nil))
+	box := acquire(t, h, "ada")
+	must(t, box.Ready())
+	put(t, data+"/token", "renewed")
+	if got := shell(t, box, "cd "+data+"; cat token sound/work/job notes; grep -q '"+data+"/disk ro' /proc/self/mountinfo || echo no disk"); got != "notes" {
+		t.Errorf("a job reads %q", got)
+	}
+}
+
+func TestAPilotThatStartsAgainIsHiddenAgain(t *testing.T) {
+	data, run := t.TempDir(), "first"
+	put(t, data+"/far/work/job", "secret")
+	h := newHost(t, Config{Mounts: []string{data}, Known: func() map[string]string { return map[string]string{data + "/far/work": run} }})
+	must(t, os.RemoveAll(data+"/far/work"))
+	put(t, data+"/far/work/job", "secret")
+	run = "second"
+	if got := shell(t, acquire(t, h, "ada"), "cat "+data+"/far/work/job"); got != "" {
 		t.Errorf("a job reads %q", got)
 	}
 }

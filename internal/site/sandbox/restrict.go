@@ -41,7 +41,8 @@ func restrict(root string, plan []mount) error {
 		err := remount(m.Mountpoint, m.Options, flags)
 		// One that came along inside another may be covered, or lie in a folder that is closed. Programs cannot reach it either.
 		unreachable := errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.EINVAL) || errors.Is(err, unix.ENOTDIR)
-		if err != nil && (path == over.Target || !unreachable) && !dropped(m.ID) {
+		// That includes one in whose place an entry is shown as a copy.
+		if err != nil && (path == over.Target && !over.Entry || !unreachable) && !dropped(m.ID) {
 			return err
 		}
 	}

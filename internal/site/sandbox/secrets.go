@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -9,14 +8,13 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"golang.org/x/sys/unix"
+	"sync/atomic"
 )
 
 // secrets is what no sandbox shows, whichever mount brings it in.
 //
 // The kernel drops a mount over a file that is replaced, and none can cover a file that is yet to be made. So the folder
-// that holds a secret is rebuilt without it, where mayRebuild allows, and so are those above it. That costs a mount for
+// that holds a secret is rebuilt without it, unless whyWhole objects, and so are those above it. That costs a mount for
 // each entry. What stays put is only covered.
 type secrets struct {
 	who    identity
@@ -25,15 +23,20 @@ type secrets struct {
 	named  []string // left out
 	crowd  string   // see Config
 	others func() []string
-	known  func() []string
+	known  func() map[string]string
 
 	mu     sync.Mutex
 	places map[string]bool // all that named has ever led to: a token that has been renewed may still be good
+	kept   map[string]bool // the folders that have been rebuilt to leave out a named secret
+	// elsewhere is set once CheckMounts has passed, and every later plan must pass too.
+	elsewhere atomic.Pointer[[]string]
 }
+
+const gridSettings = settings + "/tess"
 
 // newSecrets refuses a mount that is itself a secret. dir holds the sandboxes.
 func newSecrets(cfg Config, dir string, who identity, plan []mount) (*secrets, error) {
-	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, "/etc/tess"), others: cfg.Others, known: cfg.Known, places: map[string]bool{}}
+	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, gridSettings), others: cfg.Others, known: cfg.Known, places: map[string]bool{}, kept: map[string]bool{}}
 	for _, path := range cfg.Hide {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -86,10 +89,14 @@ func follow(path string) (places []string, _ error) {
 }
 
 // gaps says which names to leave out of which of the host's folders.
-func (s *secrets) gaps(plan []mount) (map[string][]string, error) {
+func (s *secrets) gaps(plan []mount, mounts mountTable) (map[string][]string, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, path := range s.named {
+	named := s.named
+	if exists(gridSettings) && !within(s.dir, gridSettings) {
+		named = append(slices.Clip(named), gridSettings)
+	}
+	for _, path := range named {
 		places, err := follow(path)
 		if err != nil {
 			return nil, fmt.Errorf("cannot hide %s from jobs: %w", path, err)
@@ -101,16 +108,22 @@ func (s *secrets) gaps(plan []mount) (map[string][]string, error) {
 	}
 	gaps, places := map[string][]string{}, slices.Collect(maps.Keys(s.places))
 	maps.DeleteFunc(s.places, func(_ string, keep bool) bool { return !keep })
-	for _, path := range slices.Concat(s.named, places) { // a folder or a link on the way may be replaced too
+	for _, path := range slices.Concat(named, places) { // a folder or a link on the way may be replaced too
 		for dir := filepath.Dir(path); dir != "/"; dir = filepath.Dir(dir) {
 			if at, err := filepath.EvalSymlinks(dir); err == nil {
 				gaps[at] = nil
 			}
 		}
 	}
-	if s.crowd != "" && len(targets(plan, s.crowd)) > 0 {
-		gaps[s.crowd], places = nil, append(places, s.others()...)
-		for _, dir := range s.vacant() {
+	// Other pilots may start in any folder above this one's.
+	for above := s.crowd; len(above) > 1; above = filepath.Dir(above) {
+		if len(targets(plan, above)) == 0 {
+			continue
+		}
+		if gaps[above] = nil; above == s.crowd {
+			places = append(places, s.others()...)
+		}
+		for _, dir := range s.vacant(above, mounts) {
 			gaps[dir] = nil
 		}
 	}
@@ -126,14 +139,14 @@ func (s *secrets) gaps(plan []mount) (map[string][]string, error) {
 	return gaps, nil
 }
 
-// vacant lists the empty folders of a crowd that may be rebuilt. A pilot leaves such a folder, and may start in it again.
-func (s *secrets) vacant() (dirs []string) {
-	if ok, _ := mayRebuild(s.crowd, s.dir); !ok { // hide reports the error
+// vacant lists the empty folders in one that may be rebuilt. A pilot leaves such a folder, and may start in it again.
+func (s *secrets) vacant(above string, mounts mountTable) (dirs []string) {
+	if why, _ := whyWhole(above, s.dir, mostEntries, mounts); why != "" { // hide reports the error
 		return nil
 	}
-	entries, _ := os.ReadDir(s.crowd)
+	entries, _ := os.ReadDir(above)
 	for _, entry := range entries {
-		if dir := filepath.Join(s.crowd, entry.Name()); entry.IsDir() {
+		if dir := filepath.Join(above, entry.Name()); entry.IsDir() && mounts[dir] == nil {
 			if names, err := firstNames(dir, 1); err == nil && len(names) == 0 {
 				dirs = append(dirs, dir)
 			}
@@ -164,18 +177,22 @@ func targets(plan []mount, path string) (all []string) {
 func (s *secrets) hide(plan []mount) ([]mount, error) {
 	for _, path := range s.fixed {
 		if at, err := resolve(path); err == nil {
-			plan = cover(plan, at)
+			plan = s.cover(plan, at)
 		} else if !unreachable(err) {
 			return nil, fmt.Errorf("cannot hide %s from jobs: %w", path, err)
 		}
 	}
-	gaps, err := s.gaps(plan)
+	mounts, err := readMounts()
+	if err != nil {
+		return nil, err
+	}
+	gaps, err := s.gaps(plan, mounts)
 	if err != nil {
 		return nil, err
 	}
 	for _, dir := range slices.Sorted(maps.Keys(gaps)) { // a folder before what it holds
 		for _, at := range targets(plan, dir) {
-			rebuilt, err := s.without(plan, dir, at, gaps[dir])
+			rebuilt, err := s.without(plan, mounts, gaps, dir, at)
 			if err == nil {
 				plan = rebuilt
 			} else if !unreachable(err) {
@@ -185,59 +202,80 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 		// These are left if the folder was not rebuilt, or if a mount is of the secret itself.
 		for _, name := range slices.Sorted(slices.Values(gaps[dir])) {
 			if at, err := resolve(filepath.Join(dir, name)); err == nil {
-				plan = cover(plan, at)
+				plan = s.cover(plan, at)
 			}
 		}
 	}
 	if s.known != nil {
-		for _, dir := range s.known() {
-			if len(targets(plan, dir)) > 0 && !dead(dir) {
-				plan = cover(plan, dir)
-			}
-		}
+		plan = withPilots(plan, s.known(), mounts)
 	}
 	return plan, nil
 }
 
-// dead reports whether a path is on a disk that has failed, where it can be neither covered nor read.
-func dead(path string) bool {
-	_, err := os.Stat(path)
-	errno, _ := errors.AsType[unix.Errno](err)
-	return slices.Contains([]unix.Errno{unix.ENOTCONN, unix.ECONNABORTED, unix.ESTALE, unix.EIO, unix.EHOSTDOWN}, errno)
-}
-
-// without leaves names out of the folder dir, which is shown at target, if it may be rebuilt.
-func (s *secrets) without(plan []mount, dir, target string, names []string) ([]mount, error) {
-	leftOut := func(name string) bool { return slices.Contains(names, name) }
-	bare, err := holdsOnly(dir, names)
+// without leaves its gaps out of the folder dir, which is shown at target, if it may be rebuilt.
+func (s *secrets) without(plan []mount, mounts mountTable, gaps map[string][]string, dir, target string) ([]mount, error) {
+	bare, err := holdsOnly(dir, gaps, false)
 	if err != nil {
 		return plan, err
 	}
 	if bare { // a folder that shows nothing looks the same on any device
-		return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, func(string) bool { return true })
+		return rebuild(plan, s.who, mounts, dir, mount{Target: target, Own: true}, func(string) bool { return true })
 	}
-	if ok, err := mayRebuild(dir, s.dir); !ok {
+	if why, err := whyWhole(dir, s.dir, s.most(dir), mounts); why != "" {
 		return plan, err
 	}
-	return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, leftOut)
+	s.mu.Lock()
+	if slices.ContainsFunc(gaps[dir], func(name string) bool { return s.places[filepath.Join(dir, name)] }) {
+		s.kept[dir] = true
+	}
+	s.mu.Unlock()
+	return rebuild(plan, s.who, mounts, dir, mount{Target: target, Own: true}, func(name string) bool { return slices.Contains(gaps[dir], name) })
 }
 
-// holdsOnly reports whether a folder has no files but names. A Kubernetes volume has a link for each file,
-// and keeps their contents in a few entries that begin with two dots.
-func holdsOnly(dir string, names []string) (bool, error) {
-	const mostDotted = 4 // the link ..data and its folder, twice during a renewal
-	first, err := firstNames(dir, len(names)+mostDotted+1)
+// most bounds the entries of a folder that is rebuilt. One that has kept a secret may grow, so that this does not stop a working pilot.
+func (s *secrets) most(dir string) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.kept[dir] {
+		return 10 * mostEntries
+	}
+	return mostEntries
+}
+
+// volumeLink is the link by which Kubernetes renews all the files of a volume. That has a link for each of its
+// files and folders, and keeps their contents in a few entries that begin with two dots.
+const volumeLink = "..data"
+
+// holdsOnly reports whether a folder has no files but its gaps. In a Kubernetes volume it may have folders of which that is true.
+func holdsOnly(dir string, gaps map[string][]string, inVolume bool) (bool, error) {
+	const mostOthers = 64 // dotted entries, and folders
+	names, err := firstNames(dir, len(gaps[dir])+mostOthers+1)
 	if err != nil {
 		return false, err
 	}
-	others := slices.DeleteFunc(first, func(name string) bool { return slices.Contains(names, name) })
-	return len(others) == 0 || len(others) <= mostDotted && slices.Contains(others, "..data") &&
-		!slices.ContainsFunc(others, func(name string) bool { return !strings.HasPrefix(name, "..") }), nil
+	names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(gaps[dir], name) })
+	volume := slices.Contains(names, volumeLink)
+	if len(names) > mostOthers || !volume && !inVolume {
+		return len(names) == 0, nil
+	}
+	for _, name := range names {
+		if volume && strings.HasPrefix(name, "..") {
+			continue
+		}
+		below, _ := filepath.EvalSymlinks(filepath.Join(dir, name)) // what leads nowhere is on the way to no secret
+		if _, onTheWay := gaps[below]; !onTheWay || below == dir || !within(below, dir) {
+			return false, nil
+		}
+		if bare, err := holdsOnly(below, gaps, true); !bare {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
-func cover(plan []mount, path string) []mount {
+func (s *secrets) cover(plan []mount, path string) []mount {
 	for _, at := range targets(plan, path) {
-		plan = append(plan, mount{Kind: hidden, Target: at, file: identify(path)})
+		plan = append(plan, mount{Kind: hidden, Target: at, Unreadable: s.who.cannotRead(plan, path), file: identify(path)})
 	}
 	return plan
 }
