@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,20 +118,6 @@ func (c *Sandbox) DiskUsed() (int64, error) {
 func (c *Sandbox) inMemory() bool {
 	var fs unix.Statfs_t
 	return unix.Statfs(c.dir, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
-}
-
-// DiskRoom returns how many more bytes the file system under the sandbox takes until it has next to no room left,
-// for bytes or for files. It may be called during Run.
-func (c *Sandbox) DiskRoom() int64 {
-	var fs unix.Statfs_t
-	switch {
-	case unix.Statfs(c.dir, &fs) != nil:
-	case fs.Files > 0 && fs.Ffree < 16:
-		return 0
-	case fs.Blocks > 0:
-		return max(int64(fs.Bavail)*fs.Bsize-1<<20, 0)
-	}
-	return math.MaxInt64
 }
 
 // TryDisk writes a small file beside the sandbox's folders, and removes it, and reads another past the kernel's cache. It may be called during Run.

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -18,8 +19,16 @@ import (
 // A supervisor outlives its last program by as much.
 const SignalSkew = 250 * time.Millisecond
 
-// alarmFD is the pipe to which a supervisor writes a byte for each of outsideSignals.
+// alarmFD is the pipe to which a supervisor writes a byte for each alarm.
 const alarmFD = supervisorFD + 1
+
+const (
+	signalAlarm byte = iota // it has had one of outsideSignals
+	diskAlarm               // the disk has filled
+)
+
+// raise fails only once the pilot is gone.
+func raise(alarm byte) { _, _ = unix.Write(alarmFD, []byte{alarm}) }
 
 // outsideSignals are those with which batch systems and people end or warn processes. The pilot sends none
 // of them to a supervisor, so one that gets there has probably reached its programs too.
@@ -35,7 +44,7 @@ func raiseAlarms() {
 	}
 	go func() {
 		for range caught {
-			_, _ = unix.Write(alarmFD, []byte{0}) // it fails only once the pilot is gone
+			raise(signalAlarm)
 		}
 	}()
 }
@@ -45,7 +54,8 @@ type alarms struct {
 	mu      sync.Mutex
 	open    bool
 	fd, pid int
-	count   int
+	count   int // of signals
+	filled  int
 	lastRun time.Time
 }
 
@@ -66,7 +76,8 @@ func (a *alarms) drain() {
 		if n == 0 {
 			a.count++
 		}
-		a.count += max(n, 0)
+		a.count += bytes.Count(buf[:max(n, 0)], []byte{signalAlarm})
+		a.filled += bytes.Count(buf[:max(n, 0)], []byte{diskAlarm})
 		if n <= 0 && !errors.Is(err, unix.EINTR) {
 			return
 		}

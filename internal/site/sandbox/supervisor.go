@@ -156,6 +156,7 @@ func (k *supervisor) run(d delivery) Result {
 	if k.Root == "" {
 		defer killOnExit(pid)()
 	}
+	defer watchRoom(d.Dir)()
 	var result Result
 	// This thread is as low as the program, and Go would need another to wake it.
 	var supervising sync.WaitGroup

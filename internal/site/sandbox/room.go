@@ -1,0 +1,62 @@
+package sandbox
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// roomLook is how often a supervisor looks at the disk while its program runs. The pilot
+// looks more closely, but programs go on while it is paused or late, and so does their supervisor.
+const roomLook = 50 * time.Millisecond
+
+// DiskRoom returns how many more bytes the file system under the sandbox takes until it has next to no room left,
+// for bytes or for files. It may be called during Run.
+func (c *Sandbox) DiskRoom() int64 { return roomAt(c.dir) }
+
+func roomAt(dir string) int64 {
+	var fs unix.Statfs_t
+	switch {
+	case unix.Statfs(dir, &fs) != nil:
+	case fs.Files > 0 && fs.Ffree < 16:
+		return 0
+	case fs.Blocks > 0:
+		return max(int64(fs.Bavail)*fs.Bsize-1<<20, 0)
+	}
+	return math.MaxInt64
+}
+
+// watchRoom is the supervisor's part. Until stop is called, it raises an alarm each time that the disk under dir fills.
+func watchRoom(dir string) (stop func()) {
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		for wasFull := false; ; {
+			select {
+			case <-time.After(roomLook):
+			case <-ctx.Done():
+				return
+			}
+			full := roomAt(dir) == 0
+			if full && !wasFull {
+				raise(diskAlarm)
+			}
+			wasFull = full
+		}
+	}()
+	return stop
+}
+
+// WatchDisk returns a function that reports whether, from now on, the supervisor has seen the disk fill while a program ran.
+func (c *Sandbox) WatchDisk() (filled func() bool) {
+	before := c.alarms.fillings()
+	return func() bool { return c.alarms.fillings() > before }
+}
+
+func (a *alarms) fillings() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.drain()
+	return a.filled
+}
