@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Two pilots of one account have --dir SCRATCH/1/a and SCRATCH/2/b, and --mount SCRATCH. Pilot b starts while Bob's job runs on a.
+"""Two pilots of one account have --dir SCRATCH/1/a and SCRATCH/2/b, and --mount SCRATCH. SCRATCH/2 holds a file. Pilot b starts while Bob's job runs on a.
 Right: that job cannot read Alice's private job on b. CONTROL=1 starts b before Bob's job. Needs root, to become nobody."""
 
 from known_lib import *
@@ -8,9 +8,9 @@ from known_lib import *
 def main():
     with small(pilots=0) as g:
         desk, scratch, marker = Desk(), g.work / "scratch", "MARKER-" + os.urandom(8).hex()
-        g.work.chmod(0o755), scratch.mkdir()
+        g.work.chmod(0o755), (scratch / "2").mkdir(parents=True), (scratch / "2/notes").touch()
         shutil.copy(next((g.dir / "join").glob("*.site")), token := g.work / "site.token")
-        for path in scratch, token:
+        for path in scratch, scratch / "2", token:
             os.chown(path, 65534, 65534)
         alice, bob = g.user("alice"), g.user("bob")
 

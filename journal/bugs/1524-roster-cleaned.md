@@ -8,8 +8,8 @@
 
 **Fix.** Each pilot renews the dates of all links every 10 minutes, and makes its own again within 2 s. `pilot --check` says when it cannot be listed.
 
-**Still open.** Pilots that cannot write in `/tmp` do not find each other, like those with different ones. The attempt that needed no list failed (see 612), and refusing to start would stop lone pilots in read-only containers.
+Pilots that could not write in `/tmp` were not listed at all. They are now listed in `/dev/shm` too, and one that is in neither refuses a `--dir` inside its mounts. Pilots that share neither place are as those of different machines: see 612.
 
-**Test.** `TestAnIdlePilotStaysListedWhenTmpIsCleaned`. `known-issues/1524-read-only-tmp.py` is expected to fail.
+**Test.** `TestAnIdlePilotStaysListedWhenTmpIsCleaned`, `TestPilotsFindEachOtherWhileOnePlaceWorks`.
 
-**Cost.** Three system calls every 2 s.
+**Cost.** Six system calls every 2 s, and a second listing for each job.

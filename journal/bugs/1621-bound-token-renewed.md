@@ -6,6 +6,8 @@
 
 **Cause.** The kernel mounts nothing on an unlinked file, so the token cannot be covered. The fix of 602 refused this layout, and that of 1527 admits it again.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. Leaving the cover out would show a token that may still be good, and refusing the layout brings 1527 back.
+**Fix.** A folder that holds mount points is rebuilt like any other, so the token is left out and needs no cover. A bound file beside it that the host has replaced is shown as a copy. A token that jobs may not read goes without its cover. The kernel also dropped the cover under a running job, so a readable bound token in a folder that cannot be rebuilt is refused at the start.
 
-**Test.** `known-issues/1621-bound-token-renewed.py`, which is expected to fail.
+**Test.** `TestBoundFilesMayBeRenewedOnTheHost`, `TestABoundSecretThatCanOnlyBeCoveredIsRefused`.
+
+**Cost.** That refusal takes back one layout of 1527: a bound token beside other files, in a mount on another disk than `--dir`.

@@ -4,8 +4,10 @@
 
 **How it showed.** With a hidden file in a `--mount` on another disk: a Kubernetes item in a subfolder (`HOW=k8s`), a folder that only an ACL opens (`HOW=acl`), and a mount point that is unmounted and replaced (`HOW=bind`). 0.5.0 leaks in all three.
 
-**Cause.** `checkSecret` passes over the `..data` link on the way, reads only mode bits, and trusts a mount point to stay. By reading, the last two came with the fix of 1527.
+**Cause.** The check passed over the `..data` link on the way, read only mode bits, and trusted a mount point to stay.
 
-**Why it is open.** It was found in the round's last hour, and no fix was tried. Each needs a new refusal at the start, and the earlier ones stopped sound pilots (1521, 1527).
+**Fix.** A volume whose subfolders hold only secrets is shown empty, and any other is refused. A POSIX ACL that names `nobody` is heeded. A mount point counts as any file does.
 
-**Test.** `known-issues/1624-renewed-secret-shows.py`, which is expected to fail.
+**Test.** `TestAKubernetesItemInASubfolderStaysHidden`, `TestAnACLThatLetsJobsInIsHeeded`, `TestABoundSecretThatCanOnlyBeCoveredIsRefused`.
+
+**Cost.** The last two layouts are refused at the start, with the cause. NFSv4 ACLs are not read.
