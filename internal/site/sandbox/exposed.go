@@ -27,7 +27,7 @@ func (h *Host) CheckMounts(optional map[string]string, elsewhere ...string) erro
 	if err != nil {
 		return err
 	}
-	if err := h.secrets.check(whole, plan, elsewhere); err != nil {
+	if err := h.check(whole, plan, elsewhere); err != nil {
 		return err
 	}
 	for _, m := range whole {
@@ -45,28 +45,28 @@ func (h *Host) ShowsJobsFolders() bool {
 }
 
 // checkedPlan is hide, and a refusal if the host's files have since become such as CheckMounts refuses.
-func (s *secrets) checkedPlan(whole []mount) ([]mount, error) {
-	elsewhere := s.elsewhere.Load()
+func (h *Host) checkedPlan(whole []mount) ([]mount, error) {
+	elsewhere := h.secrets.elsewhere.Load()
 	// For a moment a secret that is being renewed has a temporary file beside it, or two versions.
 	const tries, pause = 5, 20 * time.Millisecond
 	for try := 1; ; try++ {
-		plan, err := s.hide(slices.Clone(whole))
+		plan, err := h.secrets.hide(slices.Clone(whole))
 		if err != nil || elsewhere == nil {
 			return plan, err
 		}
-		if err := s.check(whole, plan, *elsewhere); err == nil || try == tries {
+		if err := h.check(whole, plan, *elsewhere); err == nil || try == tries {
 			return plan, err
 		}
 		time.Sleep(pause)
 	}
 }
 
-func (s *secrets) check(whole, plan []mount, elsewhere []string) error {
-	for _, path := range s.named {
+func (h *Host) check(whole, plan []mount, elsewhere []string) error {
+	for _, path := range h.secrets.named {
 		if !exists(path) && slices.Contains(elsewhere, path) {
 			continue
 		}
-		if err := s.checkSecret(path, whole, plan); err != nil {
+		if err := h.checkSecret(path, whole, plan); err != nil {
 			return err
 		}
 	}
@@ -74,14 +74,14 @@ func (s *secrets) check(whole, plan []mount, elsewhere []string) error {
 }
 
 // checkSecret refuses a file that whole shows, and that plan can only cover, because its folder is shown as it is.
-func (s *secrets) checkSecret(path string, whole, plan []mount) error {
+func (h *Host) checkSecret(path string, whole, plan []mount) error {
 	places, err := follow(path)
 	if err != nil || len(places) == 0 {
 		return err
 	}
 	file := places[len(places)-1]
 	// The last is how the kernel names a shell's here-document.
-	if len(targets(whole, file)) == 0 || exists(file+"/.") || s.who.cannotRead(whole, file) || strings.HasSuffix(file, " (deleted)") {
+	if len(targets(whole, file)) == 0 || exists(file+"/.") || h.who.cannotRead(whole, file) || strings.HasSuffix(file, " (deleted)") {
 		return nil
 	}
 	// Factories of every release name their own machine's files, which are mostly in its system folders.
@@ -96,7 +96,7 @@ func (s *secrets) checkSecret(path string, whole, plan []mount) error {
 	for _, place := range places {
 		if dir := filepath.Dir(place); len(targets(plan, dir)) > 0 {
 			mounts, _ := readMounts() // it serves only the message
-			why, _ := whyWhole(dir, s.dir, s.most(dir), mounts)
+			why, _ := whyWhole(dir, h.dir, h.secrets.most(dir), mounts)
 			return fmt.Errorf("cannot keep %s from jobs when it is replaced or made, since they see %s, which %s: "+
 				"keep it where they do not look, or in a folder of its own that you --hide", path, dir, cmp.Or(why, "keeps changing"))
 		}

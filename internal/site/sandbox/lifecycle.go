@@ -150,7 +150,7 @@ func (h *Host) hostMounts(t Tenant) ([]mount, error) {
 	if err != nil || h.isolation != nil {
 		return plan, err
 	}
-	return h.secrets.checkedPlan(plan)
+	return h.checkedPlan(plan)
 }
 
 // withMounts plans the host's mounts and a tenant's, secrets and all.
