@@ -6,10 +6,10 @@
 
 **Cause.** A sandbox keeps its IPC namespace from job to job. Without namespaces, only the sandbox knew the job's processes.
 
-**Fix.** The sandbox removes all System V objects after each run. Without namespaces a job has `TESS_SANDBOX` in its environment, by which its pilot, or the next in that folder, finds and kills what is left.
+**Fix.** The sandbox removes all System V objects after each run. Without namespaces a job has `TESS_SANDBOX` in its environment, and a number as its hard `RLIMIT_LOCKS`, which Linux ignores and which outlasts `setsid` and `env -i`, by which its pilot, or the next in that folder, finds and kills what is left.
 
-**Test.** `TestSystemVObjectsEndWithTheirProgram`, `TestWhatAKilledSandboxLeftIsEnded`.
+**Test.** `TestSystemVObjectsEndWithTheirProgram`, `TestWhatAKilledSandboxLeftIsEnded`, `TestAStrayWithNoEnvironmentIsEnded`.
 
 **Cost.** Three small reads after each run. Not measured.
 
-**Still open.** Without namespaces, a process that has left both its process group and its environment survives the death of its sandbox: nothing then ties it to the job. System V objects are then the machine's, and stay.
+**Still open.** Without namespaces System V objects are the machine's, and stay: once their maker has ended, nothing tells them from those of the account's other programs. `known-issues/610-segment-survives.py` is expected to fail.

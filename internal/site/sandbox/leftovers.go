@@ -3,7 +3,9 @@ package sandbox
 import (
 	"bytes"
 	"fmt"
+	"hash/fnv"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,6 +43,27 @@ func removeIPC() {
 // markName is the variable that names the sandbox of a process which has no namespace to tell by.
 const markName = "TESS_SANDBOX="
 
+// A program may drop its environment, so the processes of a sandbox also inherit a number, as their hard RLIMIT_LOCKS.
+// Linux has ignored that limit since 2.4.25. Its low bits are the sandbox's serial, and the rest stand for the folder above.
+const serialBits = 24
+
+func hostNumber(dir string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(dir))
+	return (hash.Sum64()>>2 | 1<<62) >> serialBits
+}
+
+func sandboxNumber(dir string) uint64 {
+	serial, _ := strconv.ParseUint(filepath.Base(dir), 10, 64) // no sandbox has serial 0
+	return hostNumber(filepath.Dir(dir))<<serialBits | serial%(1<<serialBits)
+}
+
+// number marks a supervisor, and so all that it will start.
+func number(pid int, dir string) {
+	n := sandboxNumber(dir)
+	_ = unix.Prlimit(pid, unix.RLIMIT_LOCKS, &unix.Rlimit{Cur: n, Max: n}, nil) // where a site has lowered it, the variable is left
+}
+
 // killStrays ends the processes of the sandboxes at or below dir, whose supervisors were killed before they could.
 func killStrays(dir string) {
 	const rounds = 100 // for those that are started meanwhile
@@ -49,6 +72,10 @@ func killStrays(dir string) {
 		found = false
 		for _, pid := range numbered("/proc") {
 			marked := func() bool {
+				var limit unix.Rlimit
+				if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil && (limit.Max == sandboxNumber(dir) || limit.Max>>serialBits == hostNumber(dir)) {
+					return true
+				}
 				env, _ := os.ReadFile(fmt.Sprintf("/proc/%d/environ", pid)) // another account's is closed
 				return bytes.Contains(append([]byte{0}, env...), mark)
 			}

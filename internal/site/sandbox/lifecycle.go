@@ -252,6 +252,9 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	if err != nil {
 		return errors.Join(err, unix.Close(alarms))
 	}
+	if !c.isolated {
+		number(c.supervisor.Pid, c.dir)
+	}
 	c.alarms.open, c.alarms.fd, c.alarms.pid = true, alarms, c.supervisor.Pid
 	return c.link.send(setup)
 }

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -166,6 +167,33 @@ func TestWhatAKilledSandboxLeftIsEnded(t *testing.T) {
 			t.Errorf("got %v, not %s", err, want)
 		}
 	}
+}
+
+func TestAStrayWithNoEnvironmentIsEnded(t *testing.T) {
+	dir := t.TempDir()
+	h := newHost(t, Config{Dir: dir, NoNamespaces: true})
+	var running sync.WaitGroup
+	var boxes []*Sandbox
+	mark := func(i int) string { return fmt.Sprintf("70%d.%d", 4+i, os.Getpid()) }
+	for i := range 2 {
+		c, err := h.Acquire(Tenant{User: "ada"})
+		must(t, err)
+		boxes = append(boxes, c)
+		running.Go(func() {
+			_, _ = c.Run(t.Context(), script("setsid env -i sleep "+mark(i)+" >&- 2>&- & wait", io.Discard))
+		})
+		waittest.Until(t, "the job runs", func() bool { return sleepers(mark(i)) == 1 })
+	}
+	must(t, errors.Join(boxes[0].supervisor.Kill(), boxes[1].supervisor.Kill()))
+	running.Wait()
+	h.Discard(boxes[0])
+	waittest.Until(t, "its pilot has ended the first", func() bool { return sleepers(mark(0)) == 0 })
+	if sleepers(mark(1)) != 1 {
+		t.Error("another sandbox's process was ended")
+	}
+	newHost(t, Config{Dir: dir, NoNamespaces: true})
+	waittest.Until(t, "the next pilot has ended the second", func() bool { return sleepers(mark(1)) == 0 })
+	h.Discard(boxes[1])
 }
 
 func TestFilesOnTmpfsAreNotHeldToTheMemoryLimit(t *testing.T) {
