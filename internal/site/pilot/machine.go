@@ -27,7 +27,7 @@ func (p *Pilot) inspect() error {
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
 	crowd := filepath.Dir(filepath.Dir(p.dir))
-	p.roster = enterRosters(p.dir, rosterPlaces...)
+	p.roster = enterRosters(p.dir, rosterPlaces()...)
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
 		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) }, Known: p.roster.others,

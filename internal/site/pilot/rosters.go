@@ -12,7 +12,7 @@ import (
 
 // rosterPlaces does not heed TMPDIR, which batch systems set anew for each pilot.
 // Read-only containers, and services with a /tmp of their own, still have the second.
-var rosterPlaces = []string{"/tmp", "/dev/shm"}
+func rosterPlaces() []string { return []string{"/tmp", "/dev/shm"} }
 
 const noRoster = "this account's pilots cannot find each other: keep their --dir out of every --mount, or let them write in /tmp or /dev/shm"
 
