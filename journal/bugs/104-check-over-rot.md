@@ -12,5 +12,6 @@
 A store that is down is removed only after the repair, which reads and verifies each copy that it sends. A lost disk is gone before any check. No check can see damage that comes after its reading.
 
 **Test.** `TestAStoreThatHasReadForACheckHasFoundItsBadCopies`, `TestADrainVerifiesTheCopiesThatStay`, `TestTheCheckDoesNotPassOverABadCopy`.
+`known-issues/104-large-store-is-not-read.py` shows what stays open, and is expected to fail.
 
 **Cost.** A passing check reads up to 1 GiB on each small store. A drain reads as much as it sends, and starts over if a store restarts; the stores that stay must be of this release. New optional fields in the protocol. Times are not measured.

@@ -11,6 +11,8 @@
   left out travel only in the report. For a job whose output is its log, a success and a failure leave the same backup and the same bytes in the stores.
   Any rule then commits a failed run in the one case, or runs a committed job again in the other. So no fix is possible with the objects as they are.
 - Have pilots put their report in the object, and the restored leader take each job's highest attempt from the stores before it binds the job. That could work for
-  later objects. It needs a new logged command, a listing by job at every store, and no job to start while two stores are away. There was no time to build and test it.
+  later objects. It needs a new logged command, a listing by job at every store, and no job to start while two stores are away. It has not been built.
+  A report would not be enough either: it is written before the log accepts or refuses it, so an attempt that had been given up leaves the same object as one that committed.
+  The verdict itself would have to reach the stores before a commit is shown.
 
 **Test.** `known-issues/112-restore-undoes-bans.py`, which is expected to fail.

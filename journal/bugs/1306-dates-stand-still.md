@@ -1,12 +1,14 @@
-# After most clocks have been ahead, dates stand still
+# After most clocks had been ahead, dates stood still
 
 **Found by** an independent model tester of the core.
 
 **How it showed.** The matchmakers' clocks were 20 days ahead for seconds. Until that date every job had one instant as its times, and `tess usage` showed nothing.
 
-**Cause.** Applied time never goes back.
+**Cause.** Applied time never went back, and an account's day only rose.
 
-**Why it is open.** No fix was built, for lack of time. A gated field in a batch could let a leader take applied time back once most voters' clocks agree. By the code that is not enough:
-an account's day and the visits' week only rise, so usage would still be filed under the future day. Both must learn to go back, behind the same gate, without losing the days that are archived.
+**Fix.** When most voters' clocks agree that applied time is over a minute ahead, the leader logs a batch that takes it back. An account follows the day either way, and a day that comes twice is added up.
+Older logs never go back, so they apply as before. Nothing is redated, since the agreeing clocks may be the wrong ones.
 
-**Test.** `known-issues/1306-clocks-put-right.py`, which is expected to fail.
+**Test.** `sim.TestTimeGoesBackOnlyWhenMostClocksAgree`, `queue.TestUsageIsFiledUnderItsDayThoughTimeWasTakenBack`.
+
+**Cost.** A gated field in a batch, which travels with a command at which release 0.5 stops. Dates now also follow most clocks when those jump back.

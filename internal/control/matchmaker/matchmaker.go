@@ -127,6 +127,7 @@ func Run(ctx context.Context, n *node.Node) error {
 					},
 					func(ctx context.Context) { archive.Lead(ctx, known) },
 					spaceCollections,
+					func(ctx context.Context) { rewindTime(ctx, log, known) },
 					room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}.lead,
 					stores.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },

@@ -308,7 +308,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	bound := old.GetAttempt()
 	a := &api.Attempt{
 		Id: bound.GetId(), Region: bound.GetRegion(), Site: bound.GetSite(), Pilot: bound.GetPilot(), Host: bound.GetHost(),
-		StartedMs: bound.GetStartedMs(), EndedMs: s.now, EndStep: bound.GetEndStep(), Steps: bound.GetSteps(),
+		StartedMs: bound.GetStartedMs(), EndedMs: max(s.now, bound.GetStartedMs()), EndStep: bound.GetEndStep(), Steps: bound.GetSteps(),
 		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
 	}
 	switch stored := r.GetStored(); {

@@ -200,7 +200,7 @@ func (s *step) save(t *task) {
 	t.dirty, t.touched = nil, false
 	p := t.progress
 	if p.unended() == 0 {
-		p.EndedMs, p.Hold = s.now, ""
+		p.EndedMs, p.Hold = max(s.now, p.GetSubmittedMs(), p.GetFirstStartMs()), ""
 		s.Delete(openKeys().U64(t.ID))
 		s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
 		delete(s.open, t.ID)

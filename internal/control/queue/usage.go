@@ -53,9 +53,13 @@ func (s *step) today(who *spender) *Account {
 	if !who.touched {
 		who.touched, s.spent = true, append(s.spent, who)
 	}
-	if a := who.account; a.GetDay() < day(s.now) {
+	if a := who.account; a.GetDay() != day(s.now) {
 		if a.used() {
-			s.Put(pastKeys(who.by).U32(a.GetDay()).Text(a.GetName()), a)
+			key, filed := pastKeys(who.by).U32(a.GetDay()).Text(a.GetName()), &Account{}
+			if s.Get(key, filed) { // time was taken back, so the day came twice
+				a.add(filed)
+			}
+			s.Put(key, a)
 		}
 		who.account = &Account{Name: a.GetName(), StoredBytes: a.GetStoredBytes(), Day: day(s.now)}
 	}

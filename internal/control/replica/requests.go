@@ -53,9 +53,27 @@ type termKey struct{}
 // Submit is Propose without the wait. Commands submitted one after another
 // are applied in that order. cmd must not be changed afterwards.
 func (r *Replica) Submit(ctx context.Context, tag byte, cmd []byte) *Future {
+	return r.submit(ctx, tag, cmd, false)
+}
+
+// Ahead reports whether this member leads, and most voters' clocks agree that applied time is ahead.
+func (r *Replica) Ahead() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Ahead()
+}
+
+// Rewind logs a command, and takes applied time back with it if that is still Ahead.
+// Release 0.5 would ignore that and differ, so the command must be one at which it stops.
+func (r *Replica) Rewind(ctx context.Context, tag byte, cmd []byte) error {
+	_, err := r.submit(ctx, tag, cmd, true).Wait(ctx)
+	return err
+}
+
+func (r *Replica) submit(ctx context.Context, tag byte, cmd []byte, rewind bool) *Future {
 	f := newFuture()
 	term, _ := ctx.Value(termKey{}).(uint64)
-	p := core.Proposal{Command: &core.Command{Tag: uint32(tag), Data: cmd}, Term: term, Done: f.finish}
+	p := core.Proposal{Command: &core.Command{Tag: uint32(tag), Data: cmd}, Term: term, Rewind: rewind, Done: f.finish}
 	switch {
 	case r.cfg.Machines[tag] == nil:
 		f.finish(nil, fmt.Errorf("no machine has the tag %q", tag))

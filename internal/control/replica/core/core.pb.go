@@ -30,6 +30,7 @@ type Batch struct {
 	Now           int64                  `protobuf:"varint,1,opt,name=now,proto3" json:"now,omitempty"`       // Unix nanoseconds
 	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"` // lets the leader that proposed it find the proposers
 	Commands      []*Command             `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
+	Rewinds       bool                   `protobuf:"varint,4,opt,name=rewinds,proto3" json:"rewinds,omitempty"` // applied time goes back to now; release 0.5 ignores this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +84,13 @@ func (x *Batch) GetCommands() []*Command {
 		return x.Commands
 	}
 	return nil
+}
+
+func (x *Batch) GetRewinds() bool {
+	if x != nil {
+		return x.Rewinds
+	}
+	return false
 }
 
 type Command struct {
@@ -855,11 +863,12 @@ var File_internal_control_replica_core_core_proto protoreflect.FileDescriptor
 
 const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/replica/core/core.proto\x12\x0ftess.replica.v1\"g\n" +
+	"(internal/control/replica/core/core.proto\x12\x0ftess.replica.v1\"\x81\x01\n" +
 	"\x05Batch\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x124\n" +
-	"\bcommands\x18\x03 \x03(\v2\x18.tess.replica.v1.CommandR\bcommands\"/\n" +
+	"\bcommands\x18\x03 \x03(\v2\x18.tess.replica.v1.CommandR\bcommands\x12\x18\n" +
+	"\arewinds\x18\x04 \x01(\bR\arewinds\"/\n" +
 	"\aCommand\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\rR\x03tag\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +

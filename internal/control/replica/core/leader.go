@@ -20,6 +20,7 @@ const (
 type Proposal struct {
 	Command *Command
 	Term    uint64 // if not 0, the only term in which it may be logged
+	Rewind  bool   // take applied time back, if it is Ahead
 	Done    func(result any, err error)
 }
 
@@ -155,6 +156,7 @@ func (c *Core) proposeQueued() {
 				break
 			}
 			batch.Commands = append(batch.Commands, p.Command)
+			batch.Rewinds = batch.Rewinds || p.Rewind && c.Ahead()
 		}
 		if c.node.Propose(mustMarshal(batch)) != nil {
 			return
@@ -177,9 +179,18 @@ func (c *Core) Now() time.Time {
 	return time.Unix(0, c.stamp())
 }
 
-// stamp returns the time for an entry. Applied time never goes back, so a clock
-// that jumped ahead would hold it there; the other voters' clocks overrule one.
-func (c *Core) stamp() int64 {
+// Ahead reports whether this member leads, and most voters' clocks agree that applied time is over a minute ahead.
+func (c *Core) Ahead() bool {
+	if c.leader == nil {
+		return false
+	}
+	stamp := c.stamp()
+	agreeing := slices.DeleteFunc(c.clocks(), func(clock int64) bool { return clock > stamp+clockSlack || clock < stamp-clockSlack })
+	return c.applied.Now > stamp+int64(time.Minute) && 2*len(agreeing) > c.applied.Membership.voters()
+}
+
+// clocks lists ours and those of the other voters that are active, in order.
+func (c *Core) clocks() []int64 {
 	clocks := append(make([]int64, 0, 8), c.clock)
 	for _, m := range c.applied.Membership.Members {
 		if m.Voter && m.Id != c.id() && c.active(m.Id) {
@@ -187,6 +198,13 @@ func (c *Core) stamp() int64 {
 		}
 	}
 	slices.Sort(clocks)
+	return clocks
+}
+
+// stamp returns the time for an entry. Applied time goes back only on request, so a clock
+// that jumped ahead would hold it there; the other voters' clocks overrule one.
+func (c *Core) stamp() int64 {
+	clocks := c.clocks()
 	if median := clocks[(len(clocks)-1)/2]; c.clock > median+clockSlack || c.clock < median-clockSlack {
 		return median
 	}

@@ -83,7 +83,9 @@ func (d *Disk) applyTo(b *pebble.Batch, a *core.Apply) (*core.Applied, []core.Ou
 }
 
 func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
-	state.Now = max(state.Now, batch.Now)
+	if batch.Rewinds || batch.Now > state.Now {
+		state.Now = batch.Now
+	}
 	now, results := time.Unix(0, state.Now).UTC(), make([]any, len(batch.Commands))
 	for i, c := range batch.Commands {
 		machine := d.cfg.Machines[byte(c.Tag)]
