@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A pilot's disk is full for a moment in which the pilot is paused. A job's write fails, and the program exits 0.
-Right: its output is whole. CONTROL=1 leaves the disk to the pilot."""
+"""A pilot's disk is full for 10 ms, between two looks of the sandbox, while the pilot is paused.
+A job's write fails, and the program exits 0. Right: its output is whole. CONTROL=1 leaves the disk to the pilot."""
 
 from known_lib import *
 
@@ -21,7 +21,7 @@ def main():
         if not CONTROL:
             pilot.signal(signal.SIGSTOP)
             os.pwrite(other, bytes(20_000_000), 30_000_000)  # as much as fits
-            time.sleep(0.1)
+            time.sleep(0.01)
         os.ftruncate(other, 0)
         pilot.signal(signal.SIGCONT)
         a.ok("wait", task, "--timeout", "60s")

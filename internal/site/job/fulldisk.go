@@ -30,7 +30,7 @@ type diskWatch struct {
 
 // watch looks at the disk until ctx ends. The function that it returns reports whether anyone has found it full since.
 func (d *diskWatch) watch(ctx context.Context, box *sandbox.Sandbox) (full func() bool) {
-	before := d.found.Load()
+	before, filled := d.found.Load(), box.WatchDisk()
 	go func() {
 		for {
 			select {
@@ -43,7 +43,7 @@ func (d *diskWatch) watch(ctx context.Context, box *sandbox.Sandbox) (full func(
 			}
 		}
 	}()
-	return func() bool { return d.found.Load() != before }
+	return func() bool { return d.found.Load() != before || filled() }
 }
 
 func (d *diskWatch) period() time.Duration {
