@@ -123,10 +123,16 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 		}
 		p.command = append(p.command, args...)
 	}
-	r := &resending{sentFiles: sent}
+	return p.resending(send)
+}
+
+// resending gives each new file its names.
+func (p placer) resending(send []File) (_ *resending, err error) {
+	r := &resending{sentFiles: p.sentFiles}
+	var unnamed []File
 	for _, f := range send {
-		names := []string{f.name()}
-		if f.Name == "" {
+		names, named := []string{f.name()}, f.Name != ""
+		if !named {
 			if names, err = p.placeAmong(f.Path, send); err != nil {
 				return nil, invalid(err)
 			}
@@ -134,6 +140,14 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 		for _, name := range names {
 			f.Name = name
 			r.files, r.notes = append(r.files, f), append(r.notes, r.describe(f))
+			if !named && !p.condor {
+				unnamed = append(unnamed, f)
+			}
+		}
+	}
+	for _, f := range unnamed {
+		if err := r.checkCopies(f); err != nil {
+			return nil, invalid(err)
 		}
 	}
 	return r, nil
@@ -176,6 +190,9 @@ func (r *resending) describe(f File) string {
 
 // gather lists the new files, and the task's that they leave as they were.
 func (r *resending) gather(imagePath string) (*attachments, error) {
+	if err := r.checkFolders(); err != nil {
+		return nil, invalid(err)
+	}
 	l, err := gather(r.files, imagePath)
 	if err != nil {
 		return nil, invalid(err)

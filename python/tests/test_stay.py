@@ -4,6 +4,7 @@ import gzip
 import os
 import subprocess
 import sys
+from importlib.util import find_spec
 
 import pytest
 
@@ -57,6 +58,13 @@ def test_a_step_is_a_fresh_run(tmp_path, name):
 def test_steps_draw_different_random_numbers(tmp_path):
     assert stay(tmp_path, "import numpy.random\n" + HEAD + "open(out, 'w').write(str(numpy.random.random()))") == 0
     assert len({read(path) for path in tmp_path.glob("out*")}) == 3
+
+
+@pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
+def test_steps_do_not_share_what_root_draws_at_its_import(tmp_path):
+    drawn = "f'{ctypes.CDLL(None).rand()} {ROOT.TProcessID.GetSessionProcessID().GetTitle()}'"
+    assert stay(tmp_path, "import ctypes, ROOT\n" + HEAD + f"open(out, 'w').write({drawn})") == 0
+    assert len({word for path in tmp_path.glob("out*") for word in read(path).split()}) == 6
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@ import os
 import shutil
 import subprocess
 import sys
+import warnings
 from pathlib import Path
 
 import numpy as np
@@ -144,6 +145,21 @@ def test_wait_and_get_warn_of_what_was_left_out(tmp_path):
     for call in (task.wait, lambda: task.get(tmp_path)):
         with pytest.warns(UserWarning, match="not complete"):
             call()
+
+
+def test_get_warns_of_a_cut_log_and_not_of_a_whole_result(tmp_path):
+    cut, whole = tess.submit("seq 2000000"), tess.submit("echo {v}", each={"v": [1, 2]})
+    with warnings.catch_warnings(action="error"):
+        cut.wait()
+        whole.wait()
+        whole.get(tmp_path / "whole")
+    with pytest.warns(UserWarning, match="^Cut: "):
+        cut.get(tmp_path / "cut")
+
+
+def test_datasets_may_come_from_an_iterator():
+    with pytest.raises(tess.Error, match="absent"):
+        tess.submit("true", dataset=iter(["absent"]))
 
 
 def test_a_shells_operator_is_refused_unless_it_is_quoted():

@@ -18,7 +18,7 @@ class Unavailable(Error):
 
 
 def run(*arguments: str, warn: str | None = None) -> str:
-    """Return what the command prints. Its notes become a warning, from the words `warn` on."""
+    """Return what the command prints. Its notes that follow the pattern `warn` become a warning."""
     try:
         done = subprocess.run(
             ["tess", *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
@@ -30,6 +30,7 @@ def run(*arguments: str, warn: str | None = None) -> str:
         kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
         complaint = re.split("^tess: ", notes, maxsplit=1, flags=re.MULTILINE)[-1]  # progress may come before it
         raise kind(complaint or f"tess {arguments[0]} ended with status {done.returncode}")
-    if warn is not None and notes and warn in notes:
-        warnings.warn(notes[notes.index(warn) :].removeprefix("warning: "), stacklevel=3)
+    found = None if warn is None else re.search(warn, notes, flags=re.MULTILINE)
+    if found and (caveat := notes[found.end() :].strip()):
+        warnings.warn(caveat.removeprefix("warning: "), stacklevel=3)
     return done.stdout

@@ -6,10 +6,12 @@ import ctypes
 import importlib
 import importlib.util
 import os
+import re
 import shutil
 import signal
 import stat
 import sys
+import uuid
 import warnings
 from collections.abc import Iterator
 from contextlib import suppress
@@ -19,7 +21,7 @@ from typing import TypeAlias
 
 from tess.protocol import steps
 
-# Slow to import, and known to keep nothing from then that should differ between runs, but for numpy's seed.
+# Slow to import, and known to keep nothing from then that should differ between runs, but for what _renew draws again.
 SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
 PR_SET_CHILD_SUBREAPER = 36
 TEMPORARY = ["/tmp", "/var/tmp", "/dev/shm"]
@@ -100,11 +102,23 @@ def _temporary() -> set[str]:
     return found
 
 
+def _renew() -> None:
+    """Draw again what the shared imports draw once in each process."""
+    if "numpy.random" in sys.modules:
+        sys.modules["numpy.random"].seed()
+    if "ROOT" in sys.modules and (library := re.search(r"/.*/libCore\.so.*", Path("/proc/self/maps").read_text())):
+        ctypes.CDLL(None).srandom(ctypes.c_uint(int.from_bytes(os.urandom(4))))
+        # This title tells merged TRefs apart. Using PyROOT here would end its set-up before the script's options.
+        core = ctypes.CDLL(library[0])
+        session, set_title = core["_ZN10TProcessID19GetSessionProcessIDEv"], core["_ZN6TNamed8SetTitleEPKc"]
+        session.restype = ctypes.c_void_p
+        set_title(ctypes.c_void_p(session()), str(uuid.uuid4()).encode())
+
+
 def _become(script: str, source: bytes) -> None:
     """Run the script in the interpreter's own __main__, so that the exit treats its objects as it always does."""
     del os.environ["TESS_ASK"], os.environ["TESS_STEP"]
-    if "numpy.random" in sys.modules:
-        sys.modules["numpy.random"].seed()
+    _renew()
     main = vars(sys.modules["__main__"])
     main.clear()
     main |= dict.fromkeys(["__doc__", "__package__", "__spec__", "__cached__"])

@@ -15,7 +15,8 @@ from tess.command import Error, Unavailable, UsageError, run
 
 Word: TypeAlias = str | os.PathLike[str]
 
-INCOMPLETE = "The result is not complete"
+# What wait and get say after this, their report of success, is a caveat.
+SUCCESS = r"^(Task \d+ is done|Fetched ).*(\n  .*)*"
 
 
 class TaskFailed(Error):
@@ -56,7 +57,7 @@ class Task:
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
         start = time.monotonic()
         try:
-            run("wait", *limit, str(self.id), warn=INCOMPLETE)
+            run("wait", *limit, str(self.id), warn=SUCCESS)
         except Unavailable as error:
             if timeout is not None and time.monotonic() - start >= timeout - 0.1:  # the grid may notice it first
                 raise TimeoutError(f"task {self.id} carries on: {error}") from None
@@ -68,7 +69,7 @@ class Task:
 
     def get(self, folder: Word, *, partial: bool = False) -> dict[str, Any]:
         """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
-        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder), warn=INCOMPLETE)
+        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder), warn=SUCCESS)
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest
 
@@ -211,8 +212,10 @@ def _task(task: Task | int) -> Task:
 
 def submit(command: str | Sequence[Word], **options: Unpack[Options]) -> Task:
     """Submit a task as `tess submit` does. A command given as text is split into words, but no shell runs it."""
-    if options.get("dataset") is not None and not _texts("dataset", options["dataset"]):
-        raise UsageError("dataset is an empty list: name one, or leave it out for a task with no inputs")
+    if options.get("dataset") is not None:
+        options["dataset"] = _texts("dataset", options["dataset"])  # an iterator can be read only once
+        if not options["dataset"]:
+            raise UsageError("dataset is an empty list: name one, or leave it out for a task with no inputs")
     return Task(int(run("submit", *flags(options), "--", *_words(command), warn="")))
 
 
