@@ -136,6 +136,11 @@ func (p placer) spots(abs, typed string) (spots []spot) {
 			}
 		}
 	}
+	// A folder further up that only has the name of the typed one, and nothing of this path in the bundle, is no rival to it.
+	first, _, _ := strings.Cut(typed, "/")
+	spots = slices.DeleteFunc(spots, func(s spot) bool {
+		return s.tail[0] == first && strings.HasSuffix(s.relative(), "/"+typed) && !p.has(s.area+path.Join(s.tail[:2]...))
+	})
 	return slices.DeleteFunc(slices.Clone(spots), func(s spot) bool {
 		from := s.tail[0]
 		if p.has(s.name()) {

@@ -39,6 +39,8 @@ func TestAResentFileGoesWhereItsPathSaysOrIsRefused(t *testing.T) {
 		{sent: "lib/cuts", in: "elsewhere", send: "../ana/lib/cuts", want: "lib/cuts"},
 		{sent: "lib/cuts", in: "lib", send: "cuts", want: "lib/cuts"},
 		{sent: "lib/cuts", send: "lib/json.py", want: "lib/json.py"},
+		{sent: "lib/cuts", in: "lib/ana", send: "lib/json.py", want: "lib/json.py"},
+		{sent: "lib/cuts", in: "lib/ana", send: "lib/cuts", want: "lib/cuts"},
 		{sent: "lib/cuts", send: "fixed/cuts", want: refused},
 		{sent: "lib/cuts", local: "lib/cuts", send: "cuts", want: "cuts"},
 		{sent: "cuts", send: "fixed/cuts", want: "cuts"},
