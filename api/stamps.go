@@ -6,10 +6,12 @@ import (
 	"strings"
 )
 
-// File.stamps has up to three keys for each origin. Its bare name is that of the file's times or tag.
+// File.stamps has up to four keys for each origin. Its bare name is that of the file's times or tag.
 const (
 	// MarkSuffix ends the key of the file's inode, and of its other copies at that origin.
 	MarkSuffix = "/mark"
+	// InodeSuffix ends the key of the inode alone, where the mark also changes with the file's mode.
+	InodeSuffix = "/inode"
 	// WeakSuffix ends a key that says that the file could be replaced with no change to the others.
 	WeakSuffix = "/weak"
 )

@@ -3176,8 +3176,11 @@ type AddDatasetRequest struct {
 	Upload           *Upload                `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`                                                 // every member becomes a file
 	Private          bool                   `protobuf:"varint,10,opt,name=private,proto3" json:"private,omitempty"`                                             // an upload is hidden from the user's groups
 	SkipEmptyFolders bool                   `protobuf:"varint,11,opt,name=skip_empty_folders,json=skipEmptyFolders,proto3" json:"skip_empty_folders,omitempty"` // the empty folders below the paths are known to be unused
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Further names of the dataset's files, which are found by name and are not counted. They go beside `files`,
+	// before the last request ends, or are the paths of members of `upload`.
+	Aliases       []*File `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddDatasetRequest) Reset() {
@@ -3287,6 +3290,13 @@ func (x *AddDatasetRequest) GetSkipEmptyFolders() bool {
 	return false
 }
 
+func (x *AddDatasetRequest) GetAliases() []*File {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
 type Dataset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3295,6 +3305,7 @@ type Dataset struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	AddedMs       int64                  `protobuf:"varint,6,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	Aliases       uint64                 `protobuf:"varint,7,opt,name=aliases,proto3" json:"aliases,omitempty"` // further names of its files
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3367,6 +3378,13 @@ func (x *Dataset) GetOwner() string {
 func (x *Dataset) GetAddedMs() int64 {
 	if x != nil {
 		return x.AddedMs
+	}
+	return 0
+}
+
+func (x *Dataset) GetAliases() uint64 {
+	if x != nil {
+		return x.Aliases
 	}
 	return 0
 }
@@ -3469,10 +3487,11 @@ func (x *FindAliasesRequest) GetPaths() []string {
 
 type FindAliasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // to leave out, as they were given
+	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // for AddDatasetRequest.aliases, as they were given
 	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
 	Silent        []string               `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`          // origins that did not tell of every path, and are not drained
 	Unseen        []string               `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`          // paths, as they were given, that only those origins may have
+	Pinned        []string               `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`          // paths, as they were given, to add with File.pinned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3535,6 +3554,13 @@ func (x *FindAliasesResponse) GetUnseen() []string {
 	return nil
 }
 
+func (x *FindAliasesResponse) GetPinned() []string {
+	if x != nil {
+		return x.Pinned
+	}
+	return nil
+}
+
 type ListArchiveRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Paths            []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
@@ -3589,7 +3615,8 @@ func (x *ListArchiveRequest) GetSkipEmptyFolders() bool {
 
 type ListArchiveResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"` // in path order, as AddDataset takes them
+	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`     // in path order, as AddDataset takes them
+	Aliases       []*File                `protobuf:"bytes,2,rep,name=aliases,proto3" json:"aliases,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3627,6 +3654,13 @@ func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
 func (x *ListArchiveResponse) GetFiles() []*File {
 	if x != nil {
 		return x.Files
+	}
+	return nil
+}
+
+func (x *ListArchiveResponse) GetAliases() []*File {
+	if x != nil {
+		return x.Aliases
 	}
 	return nil
 }
@@ -4552,7 +4586,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xc2\x02\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xeb\x02\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -4565,31 +4599,35 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06upload\x18\t \x01(\v2\x0f.tess.v1.UploadR\x06upload\x12\x18\n" +
 	"\aprivate\x18\n" +
 	" \x01(\bR\aprivate\x12,\n" +
-	"\x12skip_empty_folders\x18\v \x01(\bR\x10skipEmptyFolders\"\x94\x01\n" +
+	"\x12skip_empty_folders\x18\v \x01(\bR\x10skipEmptyFolders\x12'\n" +
+	"\aaliases\x18\f \x03(\v2\r.tess.v1.FileR\aaliases\"\xae\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
-	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\"<\n" +
+	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\x12\x18\n" +
+	"\aaliases\x18\a \x01(\x04R\aaliases\"<\n" +
 	"\x14RemoveDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
 	"\x12FindAliasesRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x7f\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x97\x01\n" +
 	"\x13FindAliasesResponse\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\tR\aaliases\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
 	"unanswered\x12\x16\n" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x16\n" +
-	"\x06unseen\x18\x04 \x03(\tR\x06unseen\"X\n" +
+	"\x06unseen\x18\x04 \x03(\tR\x06unseen\x12\x16\n" +
+	"\x06pinned\x18\x05 \x03(\tR\x06pinned\"X\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12,\n" +
-	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\":\n" +
+	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\"c\n" +
 	"\x13ListArchiveResponse\x12#\n" +
-	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"\x15\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12'\n" +
+	"\aaliases\x18\x02 \x03(\v2\r.tess.v1.FileR\aaliases\"\x15\n" +
 	"\x13ListDatasetsRequest\"D\n" +
 	"\x14ListDatasetsResponse\x12,\n" +
 	"\bdatasets\x18\x01 \x03(\v2\x10.tess.v1.DatasetR\bdatasets\"R\n" +
@@ -4807,71 +4845,73 @@ var file_api_tasks_proto_depIdxs = []int32{
 	73, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
 	76, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	76, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	40, // 50: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	40, // 51: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	64, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	76, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	77, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	72, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	65, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	73, // 57: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	73, // 58: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	4,  // 59: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 60: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 61: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 62: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 63: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 64: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 65: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 66: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 67: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 68: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 69: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	29, // 70: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	31, // 71: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	33, // 72: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	36, // 73: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	39, // 74: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	41, // 75: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44, // 76: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	42, // 77: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	46, // 78: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	48, // 79: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	50, // 80: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	52, // 81: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	56, // 82: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	54, // 83: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 84: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 85: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 86: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 87: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 88: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 89: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 90: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 91: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 92: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 93: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 94: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 95: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 96: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 97: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 98: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 99: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 100: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	45, // 101: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	43, // 102: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	47, // 103: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	49, // 104: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	51, // 105: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	53, // 106: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	57, // 107: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	55, // 108: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	84, // [84:109] is the sub-list for method output_type
-	59, // [59:84] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	76, // 49: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	76, // 50: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	76, // 51: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	40, // 52: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	40, // 53: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	64, // 54: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	76, // 55: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	77, // 56: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	72, // 57: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	65, // 58: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	73, // 59: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	73, // 60: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	4,  // 61: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 62: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 63: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 64: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 65: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 66: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 67: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 68: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 69: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 70: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 71: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	29, // 72: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	31, // 73: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	33, // 74: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	36, // 75: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	39, // 76: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	41, // 77: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	44, // 78: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	42, // 79: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	46, // 80: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	48, // 81: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	50, // 82: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	52, // 83: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	56, // 84: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	54, // 85: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 86: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 87: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 88: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 89: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 90: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 91: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 92: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 93: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 94: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 95: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 96: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 97: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 98: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 99: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 100: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 101: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 102: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	45, // 103: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	43, // 104: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	47, // 105: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	49, // 106: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	51, // 107: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	53, // 108: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	57, // 109: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	55, // 110: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	86, // [86:111] is the sub-list for method output_type
+	61, // [61:86] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

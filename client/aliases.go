@@ -11,13 +11,14 @@ import (
 	"syscall"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 )
 
-// withoutAliases drops the paths that lead to the same file as another.
-func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.File, error) {
-	aliases, unseen := map[string]bool{}, map[string][]string{}
+// splitAliases returns one path of each file, and the others.
+func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, others []*api.File, _ error) {
+	aliases, pinned, unseen := map[string]bool{}, map[string]bool{}, map[string][]string{}
 	var resp *api.FindAliasesResponse
 	for _, paths := range suspects(files, filesPerRequest) {
 		if resp.GetUnanswered() { // asking again would only wait again
@@ -27,18 +28,31 @@ func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.
 			if resp, err = c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths}); connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
 				break
 			} else if err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 		}
 		for _, alias := range resp.GetAliases() {
 			aliases[alias] = true
 		}
+		for _, path := range resp.GetPinned() {
+			pinned[path] = true
+		}
 		for _, path := range resp.GetUnseen() {
 			unseen[path] = resp.GetSilent()
 		}
 	}
-	files = slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] })
-	return files, checkTwins(files, unseen)
+	for _, f := range files {
+		if aliases[f.GetPath()] {
+			others = append(others, f)
+			continue
+		}
+		if pinned[f.GetPath()] {
+			f = proto.CloneOf(f)
+			f.Pinned = true
+		}
+		kept = append(kept, f)
+	}
+	return kept, others, checkTwins(kept, unseen)
 }
 
 // checkTwins refuses two paths that look like one file, if only origins that were silent could tell. unseen has those origins, by path.
@@ -71,7 +85,7 @@ func checkTwins(files []*api.File, unseen map[string][]string) error {
 }
 
 // distinctFiles returns one entry for each local file: of its names, the first that passes the fewest symlinks.
-// It has a sentence for each name that it leaves out.
+// It has a sentence for each other name.
 func distinctFiles(entries []entry) (kept []entry, notes []string, _ error) {
 	files := slices.DeleteFunc(slices.Clone(entries), func(e entry) bool { return !e.IsFile() })
 	passed := map[string]int{}

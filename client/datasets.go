@@ -32,29 +32,39 @@ func (c *Client) AddPaths(ctx context.Context, name string, paths []string, skip
 	if len(paths) <= filesPerRequest {
 		return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey(), SkipEmptyFolders: skipEmpty})
 	}
-	var files []*api.File
+	var files, aliases []*api.File
 	for part := range slices.Chunk(paths, filesPerRequest) {
 		listed, err := c.Datasets.ListArchive(ctx, &api.ListArchiveRequest{Paths: part, SkipEmptyFolders: skipEmpty})
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, listed.GetFiles()...)
+		files, aliases = append(files, listed.GetFiles()...), append(aliases, listed.GetAliases()...)
 	}
-	return c.AddFiles(ctx, name, files)
+	return c.addFiles(ctx, name, files, aliases)
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
 // known. An origin checks a file when it first reads it. A file that several of the paths lead to is taken once,
 // so an origin need be up only for files of one size that share an adler32, or with none their name.
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
+	return c.addFiles(ctx, name, files, nil)
+}
+
+func (c *Client) addFiles(ctx context.Context, name string, files, aliases []*api.File) (*api.Dataset, error) {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })
 	files = slices.CompactFunc(files, func(a, b *api.File) bool { return a.GetPath() == b.GetPath() && proto.Equal(a, b) }) // a file and its folder may both be named
-	files, err := c.withoutAliases(ctx, files)
+	files, found, err := c.splitAliases(ctx, files)
 	if err != nil {
 		return nil, err
 	}
-	for key, offset := NewKey(), 0; ; offset += filesPerRequest {
+	key := NewKey()
+	for part := range slices.Chunk(append(aliases, found...), filesPerRequest) {
+		if _, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Key: key, Aliases: part, More: true}); err != nil {
+			return nil, err
+		}
+	}
+	for offset := 0; ; offset += filesPerRequest {
 		end := min(offset+filesPerRequest, len(files))
 		dataset, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{
 			Name: name, Key: key, Files: files[offset:end], Offset: uint64(offset), More: end < len(files),
@@ -71,30 +81,47 @@ func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob 
 }
 
 // UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
-// A file that several links lead to is taken once, and [Client.WithNotes] tells of its other names.
+// A file that several links lead to counts once. [Client.WithNotes] tells of its other names, which a listed job can still ask for.
 func (c *Client) UploadDataset(ctx context.Context, name string, files []File, private bool) (*api.Dataset, error) {
 	t := &tree{limits: filetree.Limits{Bytes: MaxUploadBytes, Files: parcel.MaxFiles}, links: keepNoLinks}
 	if err := t.addAll(files); err != nil {
 		return nil, err
 	}
-	entries, leftOut, err := distinctFiles(t.sorted())
+	entries := t.sorted()
+	kept, leftOut, err := distinctFiles(entries)
 	if err != nil {
 		return nil, err
 	}
+	counts := map[string]bool{}
+	for _, e := range kept {
+		counts[e.Path()] = true
+	}
 	var sources []parcel.Source
+	req := &api.AddDatasetRequest{Name: name, Private: private, Key: NewKey()}
 	for _, e := range entries {
+		if !e.IsFile() {
+			continue
+		}
 		sources = append(sources, parcel.Source{Name: e.Path(), Open: e.open})
+		if !counts[e.Path()] {
+			req.Aliases = append(req.Aliases, &api.File{Path: e.Path()})
+		}
 	}
 	if len(sources) == 0 {
 		return nil, errors.New("there are no files to upload, and a dataset cannot be empty")
 	}
-	c.note(leftOut...)
-	upload, err := c.upload(ctx, sources, nil)
-	if err != nil {
+	if req.Upload, err = c.upload(ctx, sources, nil); err != nil {
 		return nil, fmt.Errorf("upload %s: %w", name, err)
 	}
-	defer c.unreserve(ctx, upload)
-	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Upload: upload, Private: private, Key: NewKey()})
+	defer c.unreserve(ctx, req.GetUpload())
+	dataset, err := c.Datasets.AddDataset(ctx, req)
+	if err == nil && dataset.GetAliases() < uint64(len(leftOut)) {
+		leftOut = []string{"Some files are in the dataset once for each link to them, since the grid's release is 0.5. Upload them again once it is upgraded."}
+	}
+	if err == nil {
+		c.note(leftOut...)
+	}
+	return dataset, err
 }
 
 // Files lists a dataset's files in name order.

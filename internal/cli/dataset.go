@@ -95,6 +95,9 @@ func announceDataset(cmd *cobra.Command, d *api.Dataset, err error, asJSON bool)
 		return printJSON(cmd.OutOrStdout(), d)
 	}
 	note(cmd, "Added %s (%s).", counted(d.GetFiles(), "file"), humanBytes(d.GetBytes()))
+	if d.GetAliases() > 0 {
+		note(cmd, "It has %s for these files. A task file can ask for those, and they get no job otherwise.", counted(d.GetAliases(), "further name"))
+	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), client.Versioned(d))
 	return err
 }

@@ -6,10 +6,8 @@
 
 **Cause.** The fix of 310 left out a path at all origins if it was an alias at one.
 
-**Fix.** It is left out only if all its copies have one size and one hash. Otherwise the add is refused.
+**Fix.** It is left out only if all its copies have one size and one hash. Otherwise the add is refused. It says how many names do not count.
 
 **Test.** `userapi.TestALinkAtOneOriginHidesNoOtherBytes`.
 
 **Cost.** If such copies cannot be hashed in 10 s, the user must name only one path to each file.
-
-**Still open.** The add does not say how many aliases it left out.

@@ -82,6 +82,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Dataset, result.Err = appendFiles(tx, now, c.GetStrictAppend(), registering(true))
 	case c.GetVersion() == version && c.GetProvenAppend() != nil:
 		result.Dataset, result.Err = appendFiles(tx, now, c.GetProvenAppend(), registerProven)
+	case c.GetVersion() == version && c.GetAliases() != nil:
+		result.Err = addAliases(tx, c.GetAliases())
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	case c.GetVersion() == version && c.GetForget() != nil:
@@ -134,8 +136,7 @@ func registering(strict bool) registrar {
 }
 
 func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.Dataset, error) {
-	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
-	known := tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
+	h, known := a.draft(tx)
 	d := h.GetDataset()
 	end := a.GetOffset() + uint64(len(a.GetFiles()))
 	repeat := known && end <= d.GetFiles()
@@ -143,11 +144,9 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.
 		// A folder has changed between two tries. Going on could skip a file.
 		return nil, record.Refuse(record.ErrConflict, "key %q was used for another list of files: start again with another key", a.GetKey())
 	}
-	switch {
-	case h.GetRemoved():
-		return nil, record.Refuse(record.ErrConflict, "the request with key %q has been given up: start again with another key", a.GetKey())
-	case d.GetName() != a.GetName():
-		return nil, record.Refuse(record.ErrConflict, "key %q was used for the dataset %s: choose another key", a.GetKey(), d.GetName())
+	switch err := a.checkKey(h); {
+	case err != nil:
+		return nil, err
 	case d.GetVersion() > 0 && repeat && (a.GetSeal() == nil || end == d.GetFiles()):
 		return d, nil
 	case repeat && a.GetSeal() == nil:
@@ -171,17 +170,10 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.
 		d.Version = max(d.GetVersion(), a.GetSeal().GetVersionFloor()+1)
 	}
 	if !known {
-		c := counters(tx)
-		c.Datasets++
-		h.Id = c.GetDatasets()
-		tx.Put(countersKey(), c)
+		h.Id = newDatasetID(tx)
 	}
 	if len(a.GetFiles()) > 0 {
-		claimant := ""
-		if a.GetUntrusted() {
-			claimant = a.GetOwner()
-		}
-		page := &Page{Files: ids(tx, claimant, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
+		page := &Page{Files: ids(tx, a.claimant(), a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
 		for _, f := range a.GetFiles() {
 			page.Sizes = append(page.Sizes, f.GetSize())
 			d.Bytes += f.GetSize()
@@ -195,6 +187,35 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.
 	}
 	tx.Put(versionKey(d.GetName(), d.GetVersion()), h)
 	return d, nil
+}
+
+// draft returns the header of the dataset that an append is for, and whether that has been begun.
+func (a *Append) draft(tx *record.Txn) (_ *Header, known bool) {
+	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
+	return h, tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
+}
+
+func (a *Append) checkKey(draft *Header) error {
+	if draft.GetRemoved() {
+		return record.Refuse(record.ErrConflict, "the request with key %q has been given up: start again with another key", a.GetKey())
+	} else if name := draft.GetDataset().GetName(); name != a.GetName() {
+		return record.Refuse(record.ErrConflict, "key %q was used for the dataset %s: choose another key", a.GetKey(), name)
+	}
+	return nil
+}
+
+func newDatasetID(tx *record.Txn) uint64 {
+	c := counters(tx)
+	c.Datasets++
+	tx.Put(countersKey(), c)
+	return c.GetDatasets()
+}
+
+func (a *Append) claimant() string {
+	if a.GetUntrusted() {
+		return a.GetOwner()
+	}
+	return ""
 }
 
 func (a *Append) name(i int) string {
@@ -231,7 +252,14 @@ func NextVersion(r pebble.Reader, name, user string, admin bool) (uint32, error)
 func Remove(tx *record.Txn, h *Header, key string) {
 	h.Removed, h.RemovalKey = true, key
 	tx.Put(versionKey(h.GetDataset().GetName(), h.GetDataset().GetVersion()), h)
+	h.dropFiles(tx)
+}
+
+func (h *Header) dropFiles(tx *record.Txn) {
 	tx.DeleteAll(pagesKey(h.GetId()))
+	if h.GetDataset().GetAliases() > 0 {
+		tx.DeleteAll(aliasesKey(h.GetId()))
+	}
 }
 
 // Holds reports whether the dataset that owner began under key was sealed, with its files in the upload named.
@@ -247,6 +275,6 @@ func Abandon(tx *record.Txn, owner, key string) {
 	if tx.Get(draftKey(owner, key), h) && h.GetDataset().GetVersion() > 0 {
 		return
 	}
-	tx.DeleteAll(pagesKey(h.GetId()))
+	h.dropFiles(tx)
 	tx.Put(draftKey(owner, key), &Header{Removed: true})
 }

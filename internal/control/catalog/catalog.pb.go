@@ -34,6 +34,7 @@ type Command struct {
 	//	*Command_StrictAppend
 	//	*Command_Forget
 	//	*Command_ProvenAppend
+	//	*Command_Aliases
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -128,6 +129,15 @@ func (x *Command) GetProvenAppend() *Append {
 	return nil
 }
 
+func (x *Command) GetAliases() *Append {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Aliases); ok {
+			return x.Aliases
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -152,6 +162,10 @@ type Command_ProvenAppend struct {
 	ProvenAppend *Append `protobuf:"bytes,6,opt,name=proven_append,json=provenAppend,proto3,oneof"` // by the rules of identity.go; a file's hash, if set, is the one that it has just been found to have
 }
 
+type Command_Aliases struct {
+	Aliases *Append `protobuf:"bytes,7,opt,name=aliases,proto3,oneof"` // registers its files as a proven append does, as further names in a dataset that is not sealed yet
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
@@ -161,6 +175,8 @@ func (*Command_StrictAppend) isCommand_Kind() {}
 func (*Command_Forget) isCommand_Kind() {}
 
 func (*Command_ProvenAppend) isCommand_Kind() {}
+
+func (*Command_Aliases) isCommand_Kind() {}
 
 // Forget drops some entries of files whose objects are tombstoned, and that no task or dataset names.
 type Forget struct {
@@ -885,14 +901,15 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xc7\x02\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xfc\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
 	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12>\n" +
 	"\rstrict_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fstrictAppend\x121\n" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forget\x12>\n" +
-	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppendB\x06\n" +
+	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
+	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliasesB\x06\n" +
 	"\x04kind\"\"\n" +
 	"\x06Forget\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\">\n" +
@@ -1004,20 +1021,21 @@ var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	3,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
 	1,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
 	3,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
-	15, // 5: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	4,  // 6: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	5,  // 7: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	11, // 8: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	16, // 9: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	4,  // 10: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	8,  // 11: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	12, // 12: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	13, // 13: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	3,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
+	15, // 6: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	4,  // 7: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	5,  // 8: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	11, // 9: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	16, // 10: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	4,  // 11: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	8,  // 12: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	12, // 13: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	13, // 14: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1031,6 +1049,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_StrictAppend)(nil),
 		(*Command_Forget)(nil),
 		(*Command_ProvenAppend)(nil),
+		(*Command_Aliases)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

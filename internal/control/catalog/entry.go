@@ -182,9 +182,13 @@ func Lookup(r pebble.Reader, path, user string) (*api.File, error) {
 	}
 	registrations := place.GetRegistrations()
 	for _, s := range slices.Backward(registrations) {
-		if s.GetClaimant() == "" || s.GetClaimant() == user {
+		if s.countsFor(user) {
 			return File(r, s.GetFile())
 		}
 	}
 	return File(r, registrations[len(registrations)-1].GetFile())
+}
+
+func (s *Registration) countsFor(user string) bool {
+	return s.GetClaimant() == "" || s.GetClaimant() == user
 }

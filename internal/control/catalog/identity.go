@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -21,10 +22,14 @@ type sighting struct {
 	lagging  []string // origins that still have an earlier version
 	floor    uint32   // Counters.version_floor
 	claimant string
+	pin      map[string]uint64 // the stamps that its first read must find, if any
 }
 
 func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
 	v := sighting{File: f, stamps: f.GetStamps(), hash: f.GetHash(), floor: floor, claimant: claimant}
+	if f.GetPinned() && f.Adler32 == nil {
+		v.pin = v.stamps
+	}
 	if !v.agreed() {
 		v.lagging = p.lagging(v)
 	}
@@ -42,7 +47,7 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		place := &Place{}
 		tx.Get(placeKey(f), place)
 		v := place.sight(f, c.GetVersionFloor(), claimant)
-		f.Stamps, f.Hash = nil, nil
+		f.Stamps, f.Pinned, f.Hash = v.pin, len(v.pin) > 0, nil
 		if len(v.lagging) > 0 {
 			f.Origins = slices.DeleteFunc(api.StampedBy(v.stamps), func(o string) bool { return slices.Contains(v.lagging, o) })
 		}
@@ -79,8 +84,25 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 	return ids
 }
 
-// find returns the newest entry that a sighting shares, if any. It also reports whether more evidence could change that.
+// find returns the entry that a sighting shares, if any. It also reports whether more evidence could change that.
+// A path means what was last listed there, and one user's word may not move an entry ahead of others. So such a
+// listing shares none that lies behind what the path means to that user, unless both have the same bytes.
 func (p *Place) find(v sighting, read func(id uint64) *api.File) (_ *Registration, _ *api.File, doubt bool) {
+	s, entry, doubt := p.newestFit(v, read)
+	if s == nil || v.claimant == "" {
+		return s, entry, doubt
+	}
+	for _, later := range slices.Backward(p.GetRegistrations()) {
+		if later == s || later.countsFor(v.claimant) && len(entry.GetHash()) > 0 && bytes.Equal(entry.GetHash(), read(later.GetFile()).GetHash()) {
+			return s, entry, doubt
+		} else if later.countsFor(v.claimant) {
+			break
+		}
+	}
+	return nil, nil, doubt
+}
+
+func (p *Place) newestFit(v sighting, read func(id uint64) *api.File) (_ *Registration, _ *api.File, doubt bool) {
 	superseded := false
 	for _, s := range slices.Backward(p.GetRegistrations()) {
 		if slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.changed(o, v.stamps) }) {
@@ -90,6 +112,7 @@ func (p *Place) find(v sighting, read func(id uint64) *api.File) (_ *Registratio
 		entry := read(s.GetFile())
 		switch some, all := s.confirmed(v); {
 		case !s.fits(entry, v.File, v.stamps):
+		case len(entry.GetHash()) == 0 && !maps.Equal(entry.GetStamps(), v.pin): // their first reads would take different bytes
 		case len(entry.GetHash()) == 0:
 			// A restore may have dropped the hash of an entry that is older than it, and left its bytes in the caches.
 			if s.GetVersionFloor() == v.floor && !slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.lags(o) != slices.Contains(v.lagging, o) }) {
@@ -151,7 +174,7 @@ func (p *Place) lagging(v sighting) []string {
 	origins := api.StampedBy(v.stamps)
 	for _, s := range slices.Backward(p.GetRegistrations()) {
 		known := slices.DeleteFunc(slices.Clone(origins), func(o string) bool { return s.seen(o) == nil })
-		if len(known) == 0 || s.GetClaimant() != "" && s.GetClaimant() != v.claimant {
+		if len(known) == 0 || !s.countsFor(v.claimant) {
 			continue
 		}
 		moved := slices.ContainsFunc(known, func(o string) bool { return s.changed(o, v.stamps) && !s.lags(o) })

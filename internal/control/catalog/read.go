@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"sort"
 	"strconv"
 	"strings"
@@ -136,8 +137,11 @@ func (h *Header) Members(r pebble.Reader, from uint64, fn func(Member) (bool, er
 	})
 }
 
-// Search finds the file that has a name in the dataset, by bisection.
+// Search finds the file that has a name in the dataset, among its aliases or by bisection.
 func (h *Header) Search(r pebble.Reader, name string) (*api.File, error) {
+	if f, err := h.alias(r, name); f != nil || err != nil {
+		return f, err
+	}
 	var found *api.File
 	var failure error
 	_, ok := sort.Find(int(h.GetDataset().GetFiles()), func(i int) (order int) {
@@ -162,6 +166,17 @@ func (h *Header) Search(r pebble.Reader, name string) (*api.File, error) {
 func (h *Header) SearchAll(r pebble.Reader, names map[string]bool, fn func(name string, f *api.File) error) error {
 	const searchCost = 100 // in members read in order
 	if uint64(len(names))*searchCost > h.GetDataset().GetFiles() {
+		names = maps.Clone(names)
+		for name := range names {
+			f, err := h.alias(r, name)
+			if f != nil && err == nil {
+				delete(names, name)
+				err = fn(name, f)
+			}
+			if err != nil {
+				return err
+			}
+		}
 		return h.Members(r, 0, func(m Member) (bool, error) {
 			if m.Name != "" && !names[m.Name] {
 				return true, nil

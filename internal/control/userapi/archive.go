@@ -21,50 +21,52 @@ import (
 func (svc *Service) ListArchive(ctx context.Context, req *api.ListArchiveRequest) (*api.ListArchiveResponse, error) {
 	ls := svc.newLister(req.GetSkipEmptyFolders())
 	defer ls.close()
-	files, err := ls.listArchive(ctx, req.GetPaths())
-	return &api.ListArchiveResponse{Files: files}, err
+	files, aliases, err := ls.listArchive(ctx, req.GetPaths())
+	return &api.ListArchiveResponse{Files: files, Aliases: aliases}, err
 }
 
 // listArchive asks every origin, and fails if one does not answer: a dataset must not silently lack its files.
-func (ls *lister) listArchive(ctx context.Context, paths []string) (files []*api.File, err error) {
+func (ls *lister) listArchive(ctx context.Context, paths []string) (files, aliases []*api.File, err error) {
 	for i, path := range paths {
 		if paths[i], err = split.CleanPath(path); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	origins := ls.Directory().Servers(api.Role_ROLE_ORIGIN, "")
 	if len(origins) == 0 {
-		return nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
+		return nil, nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
 	}
 	listed, patterns, err := ls.listNamed(ctx, origins, paths)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	byBase, err := groupByBase(patterns)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for _, base := range slices.Sorted(maps.Keys(byBase)) {
 		matches, err := ls.matchArchive(ctx, origins, base, byBase[base])
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		listed = append(listed, matches...)
 		if len(listed) > maxListed*len(origins) {
-			return nil, tooManyListed()
+			return nil, nil, tooManyListed()
 		}
 	}
-	if files, err = ls.withoutAliases(ctx, listed); err != nil {
-		return nil, err
+	if files, aliases, err = ls.splitAliases(ctx, listed); err != nil {
+		return nil, nil, err
 	}
-	files, err = distinct(files)
-	for _, f := range files {
+	if files, err = distinct(files); err == nil {
+		aliases, err = distinct(aliases)
+	}
+	for _, f := range slices.Concat(files, aliases) {
 		// What every origin has, one that joins later is presumed to have too.
 		if len(f.GetOrigins()) == len(origins) {
 			f.Origins = nil
 		}
 	}
-	return files, err
+	return files, aliases, err
 }
 
 // listNamed lists files and folders by name. A name is a pattern only if no file has it, since files may have such characters too.

@@ -91,12 +91,15 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 	return answers
 }
 
-// checkNotLagging keeps an origin that still has a file's old version from giving the new one its hash.
-func (svc *Service) checkNotLagging(ctx context.Context, req *api.SetHashRequest) error {
+// checkFirstRead keeps an entry from getting its hash from a file's old version, or from another file that a link has moved to.
+func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest) error {
 	_, err := read(ctx, svc, func(r pebble.Reader) (*api.File, error) {
 		entry, err := catalog.File(r, req.GetFile())
 		if err != nil || len(entry.GetHash()) > 0 {
 			return nil, err
+		}
+		if catalog.Strayed(entry, auth.Caller(ctx).GetName(), req.GetStamps()) {
+			return nil, record.Refuse(record.ErrTooEarly, "was one of several names of a file when it was added, and now leads to another: add the file again by its own name")
 		}
 		lags, err := catalog.Lags(r, entry, auth.Caller(ctx).GetName(), req.GetStamps())
 		if lags {

@@ -23,7 +23,8 @@ import (
 // A listing is some or all of the files of a new dataset, in order.
 type listing struct {
 	files     []*api.File
-	names     []string // these two are empty for files that go by their paths
+	aliases   []*api.File // further names of its files, which must wait for queue.Safeguards: left out, they would go on meaning older files
+	names     []string    // these two are empty for files that go by their paths
 	variants  []uint32
 	seal      *catalog.Seal
 	untrusted bool
@@ -77,7 +78,7 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	case len(req.GetPaths()) > 0:
 		ls := svc.newLister(req.GetSkipEmptyFolders())
 		defer ls.close()
-		if l.files, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
+		if l.files, l.aliases, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
 			err = svc.prove(ctx, l)
 		}
 	case req.GetFromTask() != 0:
@@ -87,6 +88,9 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	default:
 		l.untrusted = !isAdmin(caller)
 		if l.files, err = svc.listTrusted(req.GetFiles()); err == nil {
+			l.aliases, err = svc.listTrusted(req.GetAliases())
+		}
+		if err == nil {
 			err = svc.prove(ctx, l)
 		}
 	}
@@ -106,6 +110,8 @@ func checkAdd(req *api.AddDatasetRequest) error {
 	switch {
 	case sources > 1:
 		return invalid("a dataset comes from only one of paths, a list of files, a task and an upload")
+	case len(req.GetAliases()) > 0 && (len(req.GetPaths()) > 0 || req.GetFromTask() != 0):
+		return invalid("aliases can be given only with a list of files or an upload")
 	case len(req.GetKey()) > maxKey || chunked && req.GetKey() == "":
 		return invalid("a list sent in parts needs a key, and a key may have at most %d bytes", maxKey)
 	}
@@ -114,12 +120,18 @@ func checkAdd(req *api.AddDatasetRequest) error {
 
 // appendListing logs a page at a time, so that commits go on between them.
 func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetRequest, l *listing) (*api.Dataset, error) {
+	page := func(files []*api.File) *catalog.Append {
+		return &catalog.Append{Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(), Files: files, Untrusted: l.untrusted}
+	}
+	for aliases := range slices.Chunk(l.aliases, catalog.PageSize) {
+		if _, err := svc.proposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Aliases{Aliases: page(aliases)}}); err != nil {
+			return nil, err
+		}
+	}
 	for from := 0; ; from += catalog.PageSize {
 		to := min(from+catalog.PageSize, len(l.files))
-		a := &catalog.Append{
-			Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(),
-			Offset: req.GetOffset() + uint64(from), Files: l.files[from:to], Untrusted: l.untrusted,
-		}
+		a := page(l.files[from:to])
+		a.Offset = req.GetOffset() + uint64(from)
 		if len(l.names) > 0 {
 			a.Names, a.Variants = l.names[from:to], l.variants[from:to]
 		}
@@ -157,7 +169,7 @@ func (svc *Service) listTrusted(files []*api.File) ([]*api.File, error) {
 			}
 		}
 		maps.DeleteFunc(f.Stamps, func(key string, _ uint64) bool {
-			return !slices.Contains([]string{"", api.MarkSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || directory.Node(api.StampOrigin(key)) == nil
+			return !slices.Contains([]string{"", api.MarkSuffix, api.InodeSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || directory.Node(api.StampOrigin(key)) == nil
 		})
 		f.Id, f.Hash, f.Object = 0, nil, ""
 	}
@@ -179,7 +191,7 @@ func distinct(files []*api.File) ([]*api.File, error) {
 				f.GetPath(), first.GetSize(), first.GetOrigins(), f.GetSize(), f.GetOrigins())
 		}
 		catalog.AddOrigins(first, f)
-		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps()})
+		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps(), Pinned: f.GetPinned()})
 	}
 	return out, nil
 }

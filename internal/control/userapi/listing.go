@@ -1,7 +1,6 @@
 package userapi
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +61,7 @@ type listedFile struct {
 	*api.File
 	inode  uint64
 	linked bool
+	digits int32 // in its path
 }
 
 // An emptyFolder may be where a disk belongs that is not mounted.
@@ -182,61 +182,4 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 		}
 	}
 	return l, stream.Err()
-}
-
-// withoutAliases keeps one path of each file: the first that passes no symlink, or else the first. A path that is an
-// alias at one origin is one at all that have the same bytes there, since a mirror may have copied what a link leads to.
-func (svc *Service) withoutAliases(ctx context.Context, listed []listedFile) (files []*api.File, _ error) {
-	linked := map[string]int{}
-	for _, f := range listed {
-		if f.linked {
-			linked[f.GetPath()] = 1
-		}
-	}
-	slices.SortStableFunc(listed, func(a, b listedFile) int {
-		return cmp.Or(cmp.Compare(linked[a.GetPath()], linked[b.GetPath()]), cmp.Compare(a.GetPath(), b.GetPath()))
-	})
-	type inode struct {
-		origin string
-		number uint64
-	}
-	kept, aliases, separate := map[inode]string{}, map[string]bool{}, map[string]bool{}
-	for _, f := range listed {
-		key := inode{f.GetOrigins()[0], f.inode}
-		if first, ok := kept[key]; ok && first != f.GetPath() {
-			aliases[f.GetPath()] = true
-			continue
-		}
-		separate[f.GetPath()] = true
-		if f.inode != 0 {
-			kept[key] = f.GetPath()
-		}
-	}
-	var disputed []*api.File
-	for _, f := range listed {
-		if !aliases[f.GetPath()] {
-			files = append(files, f.File)
-		} else if separate[f.GetPath()] {
-			disputed = append(disputed, f.File)
-		}
-	}
-	return files, svc.checkAliases(ctx, disputed)
-}
-
-// checkAliases refuses to leave out paths that are links at only some origins, unless all their copies are seen to be equal.
-func (svc *Service) checkAliases(ctx context.Context, copies []*api.File) error {
-	files, err := distinct(copies)
-	if err != nil {
-		return err
-	}
-	svc.fetchHashes(ctx, files)
-	for _, f := range files {
-		const disputed = "%q is a link to another of these files at only some of %v, and its copies %s"
-		if string(f.GetHash()) == api.CopiesDiffer {
-			return invalid(disputed, f.GetPath(), f.GetOrigins(), "differ: wait for the mirror to catch up")
-		} else if len(f.GetHash()) == 0 || slices.ContainsFunc(f.GetOrigins(), func(o string) bool { return f.GetStamps()[o] == 0 }) {
-			return invalid(disputed, f.GetPath(), f.GetOrigins(), "could not be compared in time: name only one path to each file")
-		}
-	}
-	return nil
 }

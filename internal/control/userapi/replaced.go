@@ -32,12 +32,18 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 	if l.untrusted {
 		claimant = auth.Caller(ctx).GetName()
 	}
-	l.proven = svc.Known(queue.Safeguards)
+	if l.proven = svc.Known(queue.Safeguards); !l.proven && len(l.aliases) > 0 {
+		return errUpgrading
+	}
 	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
-	files, err := svc.pick(ctx, l.files, func(r pebble.Reader, f *api.File) (bool, error) {
+	all := slices.Concat(l.files, l.aliases)
+	for _, f := range all {
+		f.Pinned = f.GetPinned() && l.proven // other appends would keep the mark without the stamps
+	}
+	files, err := svc.pick(ctx, all, func(r pebble.Reader, f *api.File) (bool, error) {
 		if len(f.GetStamps()) > 0 {
 			return false, nil
-		} else if l.proven && f.Adler32 == nil && len(holders(origins, f)) > 1 {
+		} else if l.proven && f.Adler32 == nil && (f.GetPinned() || len(holders(origins, f)) > 1) {
 			return true, nil
 		}
 		return catalog.Doubtful(r, f, claimant)
@@ -50,7 +56,7 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		return err
 	}
 	if l.proven {
-		files, err := svc.toHash(ctx, slices.DeleteFunc(slices.Clone(l.files), func(f *api.File) bool { return unheard[f] }), claimant)
+		files, err := svc.toHash(ctx, slices.DeleteFunc(all, func(f *api.File) bool { return unheard[f] }), claimant)
 		svc.fetchHashes(ctx, files)
 		return err
 	}

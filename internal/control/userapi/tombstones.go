@@ -15,7 +15,7 @@ func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.
 	if len(req.GetHash()) != 32 {
 		return nil, invalid("a BLAKE3 hash has 32 bytes, not %d", len(req.GetHash()))
 	}
-	if err := svc.checkNotLagging(ctx, req); err != nil {
+	if err := svc.checkFirstRead(ctx, req); err != nil {
 		return nil, err
 	}
 	result, err := svc.proposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_SetHash{SetHash: req}})

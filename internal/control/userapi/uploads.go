@@ -20,8 +20,21 @@ func (svc *Service) listUpload(ctx context.Context, req *api.AddDatasetRequest, 
 	if err := svc.checkUpload(u); err != nil {
 		return err
 	}
+	isAlias := map[string]bool{}
+	for _, f := range req.GetAliases() {
+		isAlias[f.GetPath()] = true
+	}
 	for _, m := range u.GetManifest().GetMembers() {
-		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
+		if f := queue.MemberFile(u.GetStored(), m); isAlias[f.GetPath()] {
+			l.aliases = append(l.aliases, f)
+		} else {
+			l.files = append(l.files, f)
+		}
+	}
+	if len(l.aliases) < len(isAlias) {
+		return invalid("an alias is no member of the upload %s", u.GetStored().GetObject())
+	} else if len(l.aliases) > 0 && !svc.Known(queue.Safeguards) {
+		return errUpgrading
 	}
 	l.seal.Restricted = true
 	if !req.GetPrivate() {

@@ -22,6 +22,9 @@ func stamps(origin string, e archive.Entry) map[string]uint64 {
 	if e.Mark != 0 {
 		stamps[origin+api.MarkSuffix] = e.Mark
 	}
+	if e.Number != 0 {
+		stamps[origin+api.InodeSuffix] = e.Number
+	}
 	if e.Weak {
 		stamps[origin+api.WeakSuffix] = 1
 	}

@@ -157,6 +157,8 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		case copies.dissent(r.tree.Hash) != "": // the other's reading may be the bad one
 			dissent = copies.dissent(r.tree.Hash)
 			fault, repeated = dissent, dissent == before
+		case file.GetPinned() && listed.Stamp != 0 && !t.current(file, listed): // the stamps would vouch for the bytes of another file
+			err = fmt.Errorf("%q changed while it was read", file.GetPath())
 		default:
 			p.watchdog.Pause()
 			fault, err = t.judge(file, listed, r.tree, r.adler32, repeated)
