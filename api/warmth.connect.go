@@ -25,6 +25,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// WarmthName is the fully-qualified name of the Warmth service.
 	WarmthName = "tess.v1.Warmth"
+	// HandoutsName is the fully-qualified name of the Handouts service.
+	HandoutsName = "tess.v1.Handouts"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -39,6 +41,8 @@ const (
 	WarmthTellProcedure = "/tess.v1.Warmth/Tell"
 	// WarmthOrdersProcedure is the fully-qualified name of the Warmth's Orders RPC.
 	WarmthOrdersProcedure = "/tess.v1.Warmth/Orders"
+	// HandoutsHandedProcedure is the fully-qualified name of the Handouts's Handed RPC.
+	HandoutsHandedProcedure = "/tess.v1.Handouts/Handed"
 )
 
 // WarmthClient is a client for the tess.v1.Warmth service.
@@ -147,4 +151,80 @@ func (UnimplementedWarmthHandler) Tell(context.Context, *TellRequest) (*TellResp
 
 func (UnimplementedWarmthHandler) Orders(context.Context, *OrdersRequest) (*OrdersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Warmth.Orders is not implemented"))
+}
+
+// HandoutsClient is a client for the tess.v1.Handouts service.
+type HandoutsClient interface {
+	// Handed names the files of the bindings that the relay has lately handed to pilots.
+	Handed(context.Context, *HandedRequest) (*HandedResponse, error)
+}
+
+// NewHandoutsClient constructs a client for the tess.v1.Handouts service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewHandoutsClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) HandoutsClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	handoutsMethods := File_api_warmth_proto.Services().ByName("Handouts").Methods()
+	return &handoutsClient{
+		handed: connect.NewClient[HandedRequest, HandedResponse](
+			httpClient,
+			baseURL+HandoutsHandedProcedure,
+			connect.WithSchema(handoutsMethods.ByName("Handed")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// handoutsClient implements HandoutsClient.
+type handoutsClient struct {
+	handed *connect.Client[HandedRequest, HandedResponse]
+}
+
+// Handed calls tess.v1.Handouts.Handed.
+func (c *handoutsClient) Handed(ctx context.Context, req *HandedRequest) (*HandedResponse, error) {
+	response, err := c.handed.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// HandoutsHandler is an implementation of the tess.v1.Handouts service.
+type HandoutsHandler interface {
+	// Handed names the files of the bindings that the relay has lately handed to pilots.
+	Handed(context.Context, *HandedRequest) (*HandedResponse, error)
+}
+
+// NewHandoutsHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewHandoutsHandler(svc HandoutsHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	handoutsMethods := File_api_warmth_proto.Services().ByName("Handouts").Methods()
+	handoutsHandedHandler := connect.NewUnaryHandlerSimple(
+		HandoutsHandedProcedure,
+		svc.Handed,
+		connect.WithSchema(handoutsMethods.ByName("Handed")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Handouts/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case HandoutsHandedProcedure:
+			handoutsHandedHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedHandoutsHandler returns CodeUnimplemented from all methods.
+type UnimplementedHandoutsHandler struct{}
+
+func (UnimplementedHandoutsHandler) Handed(context.Context, *HandedRequest) (*HandedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Handouts.Handed is not implemented"))
 }

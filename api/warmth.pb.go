@@ -86,6 +86,163 @@ func (Rank) EnumDescriptor() ([]byte, []int) {
 	return file_api_warmth_proto_rawDescGZIP(), []int{0}
 }
 
+type HandedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WithinS       float64                `protobuf:"fixed64,1,opt,name=within_s,json=withinS,proto3" json:"within_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedRequest) Reset() {
+	*x = HandedRequest{}
+	mi := &file_api_warmth_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedRequest) ProtoMessage() {}
+
+func (x *HandedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedRequest.ProtoReflect.Descriptor instead.
+func (*HandedRequest) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *HandedRequest) GetWithinS() float64 {
+	if x != nil {
+		return x.WithinS
+	}
+	return 0
+}
+
+type HandedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []uint64               `protobuf:"varint,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	RecordedS     float64                `protobuf:"fixed64,2,opt,name=recorded_s,json=recordedS,proto3" json:"recorded_s,omitempty"` // how far back the relay's record goes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HandedResponse) Reset() {
+	*x = HandedResponse{}
+	mi := &file_api_warmth_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HandedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HandedResponse) ProtoMessage() {}
+
+func (x *HandedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HandedResponse.ProtoReflect.Descriptor instead.
+func (*HandedResponse) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *HandedResponse) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *HandedResponse) GetRecordedS() float64 {
+	if x != nil {
+		return x.RecordedS
+	}
+	return 0
+}
+
+// SavedPins is what a cache keeps on disk of its leader's word.
+type SavedPins struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []uint64               `protobuf:"varint,1,rep,packed,name=files,proto3" json:"files,omitempty"`
+	RelayToken    string                 `protobuf:"bytes,2,opt,name=relay_token,json=relayToken,proto3" json:"relay_token,omitempty"`
+	AsOfMs        int64                  `protobuf:"varint,3,opt,name=as_of_ms,json=asOfMs,proto3" json:"as_of_ms,omitempty"` // last, so that a file which was cut short has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SavedPins) Reset() {
+	*x = SavedPins{}
+	mi := &file_api_warmth_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SavedPins) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SavedPins) ProtoMessage() {}
+
+func (x *SavedPins) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SavedPins.ProtoReflect.Descriptor instead.
+func (*SavedPins) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SavedPins) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *SavedPins) GetRelayToken() string {
+	if x != nil {
+		return x.RelayToken
+	}
+	return ""
+}
+
+func (x *SavedPins) GetAsOfMs() int64 {
+	if x != nil {
+		return x.AsOfMs
+	}
+	return 0
+}
+
 type TellRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -107,7 +264,7 @@ type TellRequest struct {
 
 func (x *TellRequest) Reset() {
 	*x = TellRequest{}
-	mi := &file_api_warmth_proto_msgTypes[0]
+	mi := &file_api_warmth_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +276,7 @@ func (x *TellRequest) String() string {
 func (*TellRequest) ProtoMessage() {}
 
 func (x *TellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[0]
+	mi := &file_api_warmth_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +289,7 @@ func (x *TellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellRequest.ProtoReflect.Descriptor instead.
 func (*TellRequest) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{0}
+	return file_api_warmth_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TellRequest) GetIncarnation() uint64 {
@@ -224,7 +381,7 @@ type Staged struct {
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_api_warmth_proto_msgTypes[1]
+	mi := &file_api_warmth_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +393,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[1]
+	mi := &file_api_warmth_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +406,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{1}
+	return file_api_warmth_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Staged) GetFile() uint64 {
@@ -301,7 +458,7 @@ type CacheStats struct {
 
 func (x *CacheStats) Reset() {
 	*x = CacheStats{}
-	mi := &file_api_warmth_proto_msgTypes[2]
+	mi := &file_api_warmth_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +470,7 @@ func (x *CacheStats) String() string {
 func (*CacheStats) ProtoMessage() {}
 
 func (x *CacheStats) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[2]
+	mi := &file_api_warmth_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +483,7 @@ func (x *CacheStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheStats.ProtoReflect.Descriptor instead.
 func (*CacheStats) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{2}
+	return file_api_warmth_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CacheStats) GetCapacityBytes() int64 {
@@ -424,7 +581,7 @@ type Unavailable struct {
 
 func (x *Unavailable) Reset() {
 	*x = Unavailable{}
-	mi := &file_api_warmth_proto_msgTypes[3]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +593,7 @@ func (x *Unavailable) String() string {
 func (*Unavailable) ProtoMessage() {}
 
 func (x *Unavailable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[3]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +606,7 @@ func (x *Unavailable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unavailable.ProtoReflect.Descriptor instead.
 func (*Unavailable) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{3}
+	return file_api_warmth_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Unavailable) GetFile() uint64 {
@@ -471,13 +628,14 @@ type TellResponse struct {
 	NeedSnapshot bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"` // nothing in the request was taken or allowed
 	// Those of evicting that must stay, as when a bound job reads them. Their parts were not taken, and must be told again.
 	Retained      []uint64 `protobuf:"varint,2,rep,packed,name=retained,json=spared,proto3" json:"retained,omitempty"`
+	RelayToken    string   `protobuf:"bytes,10,opt,name=relay_token,json=relayToken,proto3" json:"relay_token,omitempty"` // with which the cache may call Handouts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TellResponse) Reset() {
 	*x = TellResponse{}
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +647,7 @@ func (x *TellResponse) String() string {
 func (*TellResponse) ProtoMessage() {}
 
 func (x *TellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +660,7 @@ func (x *TellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellResponse.ProtoReflect.Descriptor instead.
 func (*TellResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{4}
+	return file_api_warmth_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TellResponse) GetNeedSnapshot() bool {
@@ -519,6 +677,13 @@ func (x *TellResponse) GetRetained() []uint64 {
 	return nil
 }
 
+func (x *TellResponse) GetRelayToken() string {
+	if x != nil {
+		return x.RelayToken
+	}
+	return ""
+}
+
 type OrdersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -531,7 +696,7 @@ type OrdersRequest struct {
 
 func (x *OrdersRequest) Reset() {
 	*x = OrdersRequest{}
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +708,7 @@ func (x *OrdersRequest) String() string {
 func (*OrdersRequest) ProtoMessage() {}
 
 func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +721,7 @@ func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersRequest.ProtoReflect.Descriptor instead.
 func (*OrdersRequest) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{5}
+	return file_api_warmth_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OrdersRequest) GetIncarnation() uint64 {
@@ -601,7 +766,7 @@ type OrdersResponse struct {
 
 func (x *OrdersResponse) Reset() {
 	*x = OrdersResponse{}
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +778,7 @@ func (x *OrdersResponse) String() string {
 func (*OrdersResponse) ProtoMessage() {}
 
 func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +791,7 @@ func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersResponse.ProtoReflect.Descriptor instead.
 func (*OrdersResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{6}
+	return file_api_warmth_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OrdersResponse) GetGeneration() uint64 {
@@ -684,7 +849,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +861,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +874,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{7}
+	return file_api_warmth_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Stage) GetFile() *File {
@@ -743,7 +908,7 @@ type Ranked struct {
 
 func (x *Ranked) Reset() {
 	*x = Ranked{}
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +920,7 @@ func (x *Ranked) String() string {
 func (*Ranked) ProtoMessage() {}
 
 func (x *Ranked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +933,7 @@ func (x *Ranked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ranked.ProtoReflect.Descriptor instead.
 func (*Ranked) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{8}
+	return file_api_warmth_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ranked) GetFile() uint64 {
@@ -789,7 +954,18 @@ var File_api_warmth_proto protoreflect.FileDescriptor
 
 const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xdf\x02\n" +
+	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"*\n" +
+	"\rHandedRequest\x12\x19\n" +
+	"\bwithin_s\x18\x01 \x01(\x01R\awithinS\"E\n" +
+	"\x0eHandedResponse\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x1d\n" +
+	"\n" +
+	"recorded_s\x18\x02 \x01(\x01R\trecordedS\"\\\n" +
+	"\tSavedPins\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x1f\n" +
+	"\vrelay_token\x18\x02 \x01(\tR\n" +
+	"relayToken\x12\x18\n" +
+	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\xdf\x02\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -830,10 +1006,13 @@ const file_api_warmth_proto_rawDesc = "" +
 	"roundTripS\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"M\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"n\n" +
 	"\fTellResponse\x12#\n" +
 	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x18\n" +
-	"\bretained\x18\x02 \x03(\x04R\x06spared\"u\n" +
+	"\bretained\x18\x02 \x03(\x04R\x06spared\x12\x1f\n" +
+	"\vrelay_token\x18\n" +
+	" \x01(\tR\n" +
+	"relayToken\"u\n" +
 	"\rOrdersRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x19\n" +
 	"\n" +
@@ -866,7 +1045,9 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\vRANK_PINNED\x10\x052x\n" +
 	"\x06Warmth\x123\n" +
 	"\x04Tell\x12\x14.tess.v1.TellRequest\x1a\x15.tess.v1.TellResponse\x129\n" +
-	"\x06Orders\x12\x16.tess.v1.OrdersRequest\x1a\x17.tess.v1.OrdersResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x06Orders\x12\x16.tess.v1.OrdersRequest\x1a\x17.tess.v1.OrdersResponse2E\n" +
+	"\bHandouts\x129\n" +
+	"\x06Handed\x12\x16.tess.v1.HandedRequest\x1a\x17.tess.v1.HandedResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_warmth_proto_rawDescOnce sync.Once
@@ -881,34 +1062,39 @@ func file_api_warmth_proto_rawDescGZIP() []byte {
 }
 
 var file_api_warmth_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_warmth_proto_goTypes = []any{
 	(Rank)(0),              // 0: tess.v1.Rank
-	(*TellRequest)(nil),    // 1: tess.v1.TellRequest
-	(*Staged)(nil),         // 2: tess.v1.Staged
-	(*CacheStats)(nil),     // 3: tess.v1.CacheStats
-	(*Unavailable)(nil),    // 4: tess.v1.Unavailable
-	(*TellResponse)(nil),   // 5: tess.v1.TellResponse
-	(*OrdersRequest)(nil),  // 6: tess.v1.OrdersRequest
-	(*OrdersResponse)(nil), // 7: tess.v1.OrdersResponse
-	(*Stage)(nil),          // 8: tess.v1.Stage
-	(*Ranked)(nil),         // 9: tess.v1.Ranked
-	(*File)(nil),           // 10: tess.v1.File
+	(*HandedRequest)(nil),  // 1: tess.v1.HandedRequest
+	(*HandedResponse)(nil), // 2: tess.v1.HandedResponse
+	(*SavedPins)(nil),      // 3: tess.v1.SavedPins
+	(*TellRequest)(nil),    // 4: tess.v1.TellRequest
+	(*Staged)(nil),         // 5: tess.v1.Staged
+	(*CacheStats)(nil),     // 6: tess.v1.CacheStats
+	(*Unavailable)(nil),    // 7: tess.v1.Unavailable
+	(*TellResponse)(nil),   // 8: tess.v1.TellResponse
+	(*OrdersRequest)(nil),  // 9: tess.v1.OrdersRequest
+	(*OrdersResponse)(nil), // 10: tess.v1.OrdersResponse
+	(*Stage)(nil),          // 11: tess.v1.Stage
+	(*Ranked)(nil),         // 12: tess.v1.Ranked
+	(*File)(nil),           // 13: tess.v1.File
 }
 var file_api_warmth_proto_depIdxs = []int32{
-	3,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
-	4,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
-	2,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
-	8,  // 3: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	9,  // 4: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	10, // 5: tess.v1.Stage.file:type_name -> tess.v1.File
+	6,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
+	7,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
+	5,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
+	11, // 3: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	12, // 4: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	13, // 5: tess.v1.Stage.file:type_name -> tess.v1.File
 	0,  // 6: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	1,  // 7: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	6,  // 8: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	5,  // 9: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	7,  // 10: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	9,  // [9:11] is the sub-list for method output_type
-	7,  // [7:9] is the sub-list for method input_type
+	4,  // 7: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	9,  // 8: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	1,  // 9: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
+	8,  // 10: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	10, // 11: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	2,  // 12: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
+	10, // [10:13] is the sub-list for method output_type
+	7,  // [7:10] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name
@@ -926,9 +1112,9 @@ func file_api_warmth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_warmth_proto_rawDesc), len(file_api_warmth_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_api_warmth_proto_goTypes,
 		DependencyIndexes: file_api_warmth_proto_depIdxs,

@@ -48,12 +48,14 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	if len(req.GetFiles()) > 1000 {
 		defer s.oneAtATime(ctx)()
 	}
+	caller := auth.Caller(ctx)
+	token := s.cfg.Node.Keys.SignOldest(auth.Relay, &api.Claims{Role: api.Role_ROLE_CACHE, Id: caller.GetId(), Name: caller.GetName(), Region: caller.GetRegion()})
 	resp, err := ask(ctx, s, func(r *reconciler) *api.TellResponse {
-		c := r.cache(auth.Caller(ctx))
+		c := r.cache(caller)
 		if !r.tell(c, req) {
 			return &api.TellResponse{NeedSnapshot: true}
 		}
-		return &api.TellResponse{Retained: c.retained}
+		return &api.TellResponse{Retained: c.retained, RelayToken: token}
 	})
 	if err == nil && !resp.GetNeedSnapshot() && len(resp.GetRetained()) < len(req.GetEvicting()) {
 		// One that has been deposed, and has yet to find out, does not know what its successor has bound.

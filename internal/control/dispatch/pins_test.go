@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
@@ -245,5 +246,13 @@ func TestABoundJobsBlocksOutlastAPinThatIsLate(t *testing.T) {
 	}
 	if missed := fill(1); missed > 0 {
 		t.Errorf("%d blocks of a bound job were evicted", missed)
+	}
+}
+
+func TestACacheIsGivenATokenForTheRelays(t *testing.T) {
+	g := start(t, nil)
+	token := (&teller{g: g, client: g.cache()}).tell(&api.TellRequest{Reset_: true}).GetRelayToken()
+	if claims, err := g.Matchmaker.Authorize(token, auth.Relay, api.Role_ROLE_CACHE); err != nil || claims.GetRegion() != "r0" {
+		t.Errorf("the token is for %v: %v", claims, err)
 	}
 }

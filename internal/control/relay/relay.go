@@ -1,7 +1,7 @@
 // Package relay holds a region's pilots' long polls and carries them to the leader in batches,
 // so that the leader has a few connections per region instead of one per pilot.
 //
-// A relay decides nothing and keeps nothing that a pilot's next request does not replace.
+// A relay decides nothing. Beyond what a pilot's next request replaces, it keeps only which files its bindings have lately named.
 package relay
 
 import (
@@ -31,6 +31,7 @@ type relay struct {
 	session string
 	wake    chan struct{} // tells a pusher that something is due
 	renew   chan struct{} // likewise for renewals
+	handed  *handouts
 
 	mu         sync.Mutex
 	polls      map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
@@ -60,7 +61,10 @@ func Serve(ctx context.Context, n *node.Node) error {
 		renew:   make(chan struct{}, 1),
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
+		handed:  &handouts{start: time.Now()},
 	}
+	path, handler := api.NewHandoutsHandler(r.handed)
+	n.Handle(path, handler, auth.Relay, api.Role_ROLE_CACHE)
 	n.Handle(relayconn.Path, relayconn.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_relay_pilots", Help: "Pilots with a request waiting at this relay."},

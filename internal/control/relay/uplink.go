@@ -226,6 +226,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	for _, a := range resp.Answers {
 		// An answer to an older request is still true, and saves the pilot a round trip.
 		if p := r.polls[a.Incarnation]; p != nil && a.Response != nil {
+			r.handed.record(a.Response.Bindings)
 			r.answer(p, a.Response)
 		}
 	}

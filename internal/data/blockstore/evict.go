@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -58,6 +60,19 @@ func (s *Store) Unpin() {
 		delete(s.heldOver, id)
 		s.requeue(id, false)
 	}
+}
+
+// Pinned lists the files that are pinned, stored or not.
+func (s *Store) Pinned() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	files := slices.Collect(maps.Keys(s.heldOver))
+	for id, rank := range s.ranks {
+		if rank == api.Rank_RANK_PINNED {
+			files = append(files, id)
+		}
+	}
+	return files
 }
 
 // requeue moves a file to its rank. Not every rank reprieves: the leader answers an eviction with a lower one, which may come first.

@@ -165,6 +165,17 @@ func (s *Store) Settle(retained []uint64) {
 	s.answered = make(chan struct{})
 }
 
+// Retain keeps files as if the leader had retained them, until it next answers.
+func (s *Store) Retain(files []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	for _, id := range files {
+		s.retained[id] = now
+		s.requeue(id, true)
+	}
+}
+
 // AwaitAnswer returns when a write that met ErrEvicting is worth trying again, or ctx has ended.
 func (s *Store) AwaitAnswer(ctx context.Context) {
 	s.mu.Lock()

@@ -60,8 +60,7 @@ type Cache struct {
 	suspects sync.Map
 	// recalled says that a peer needs this cache back, though it is cut off.
 	recalled atomic.Bool
-	// ranked says that a leader has told it the pins, which do not outlast a restart.
-	ranked atomic.Bool
+	bound    *boundFiles
 	// passed is when a run was last sent through memory; nil if none has been.
 	passed atomic.Pointer[time.Time]
 	passes passes
@@ -100,7 +99,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
 	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
 	c.inbound, c.outbound = newPacer(n, c.members, inboundPath), newPacer(n, c.members, outboundPath)
-	c.stager = newStager(c)
+	c.stager, c.bound = newStager(c), loadBoundFiles(n, blocks)
 	c.loadCounters()
 	c.registerMetrics()
 	n.SetStatus(c.status)
@@ -114,10 +113,11 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.keepCounters, c.probeSources, c.watchSources, c.watchDisk)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchDisk)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()
+	c.bound.relays.CloseIdleConnections()
 	c.members.client.CloseIdleConnections()
 	c.origins.close()
 	c.stores.close()

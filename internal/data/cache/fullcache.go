@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -13,9 +14,8 @@ import (
 
 // A reader never evicts a bound job's blocks. It waits for room, since a job that ends frees some, and a block
 // that is stored is not fetched again. But the jobs may all be waiting, or the leader be gone, so not for ever:
-// its blocks then pass through memory. Fetching a block again and again is worse than the chance that a pin is still
-// on its way, so a block that has passed already takes the place of unpinned ones, even if the leader is silent.
-// A cache that has heard from no leader since it started does not know which those are.
+// its blocks then pass through memory. So that a block is not fetched again and again while the leader is silent,
+// one that has passed already takes the place of others, if the cache can learn which files are bound (bound.go).
 
 const (
 	// roomLeases is how long a reader waits for room.
@@ -24,6 +24,8 @@ const (
 	leaderWait = 10 * time.Second
 )
 
+var errAskRelays = fmt.Errorf("%w until the relays answer", blockstore.ErrNoRoom)
+
 // claim is Cache.claim for a reader.
 func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	c := r.cache
@@ -31,9 +33,13 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
 	}
-	if first, _ := r.file.Missing(from, end); errors.Is(err, blockstore.ErrEvicting) && c.ranked.Load() && c.passes.has(r.entry.GetId(), first) {
-		if run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
-			return run, err
+	if first, _ := r.file.Missing(from, end); errors.Is(err, blockstore.ErrEvicting) && c.passes.has(r.entry.GetId(), first) {
+		if word := c.bound.latest(); word == nil {
+			return nil, errAskRelays
+		} else if word.complete {
+			if run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
+				return run, err
+			}
 		}
 	}
 	if !c.passedLately() {
@@ -67,6 +73,10 @@ func (c *Cache) passedLately() bool {
 func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
 	c := r.cache
 	r.refused = cmp.Or(r.refused, time.Now())
+	if errors.Is(refusal, errAskRelays) {
+		c.bound.ask(c.life)
+		return ctx.Err()
+	}
 	if !errors.Is(refusal, blockstore.ErrEvicting) {
 		return dial.Pause(ctx, 3, c.longestPause())
 	}

@@ -21,6 +21,7 @@ func TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce(t *testing.T) {
 	p := &planner{t: t, orders: make(chan *api.OrdersResponse)}
 	path, handler := api.NewWarmthHandler(deafPlanner{p})
 	r.Matchmaker.Handle(path, handler, auth.Control, api.Role_ROLE_CACHE)
+	p.orders <- &api.OrdersResponse{Reset_: true}
 	p.rank(api.Rank_RANK_ORDINARY)
 	r.fillWith(16 * block)
 	hot := r.add(75 * block) // more than the memory holds, and less than the disk

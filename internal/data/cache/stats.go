@@ -83,8 +83,12 @@ func (c *Cache) loadCounters() {
 
 // saveCounters does not sync or insist: the counts are only reported.
 func (c *Cache) saveCounters(stats *api.CacheStats) {
-	path := filepath.Join(c.node.Dir, countersFile)
-	if raw, err := proto.Marshal(stats); err == nil && os.WriteFile(path+".new", raw, 0o600) == nil {
+	saveHint(filepath.Join(c.node.Dir, countersFile), stats)
+}
+
+// saveHint replaces a file that the cache can do without.
+func saveHint(path string, hint proto.Message) {
+	if raw, err := proto.Marshal(hint); err == nil && os.WriteFile(path+".new", raw, 0o600) == nil {
 		_ = os.Rename(path+".new", path)
 	}
 }

@@ -46,6 +46,7 @@ func (c *Cache) tell(ctx context.Context) error {
 			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
 			if resp != nil && !reset {
 				c.Blocks.Settle(resp.GetRetained())
+				c.bound.settled(resp.GetRelayToken())
 			}
 		}
 		if !reset && !more {
@@ -71,9 +72,11 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 	// A new leader learns what runs only as the pilots report, which takes up to a lease.
 	unpin := time.AfterFunc(0, c.Blocks.Unpin)
 	defer unpin.Stop()
+	var whole bool // before the first reset, the orders may be the last of those for an earlier start
 	for req := (&api.OrdersRequest{Incarnation: c.incarnation}); ; {
 		hold := c.node.Directory().Lease() / 3
 		req.HoldS = hold.Seconds()
+		asked := time.Now()
 		orders := persist(ctx, c, hold, leader.Orders, req)
 		if orders == nil {
 			return nil
@@ -83,8 +86,10 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 		}
 		if orders.GetReset_() || orders.GetGeneration() != req.GetGeneration() || orders.GetSeq() != req.GetSeq() {
 			c.Blocks.Rank(orders.GetRanks(), orders.GetReset_()) // first, so that staging evicts by the new ranks
-			c.ranked.Store(true)
 			c.stager.obey(orders)
+		}
+		if whole = whole || orders.GetReset_(); whole {
+			c.bound.pinnedAsOf(asked)
 		}
 		req.Generation, req.Seq = orders.GetGeneration(), orders.GetSeq()
 	}
