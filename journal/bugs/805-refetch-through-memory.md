@@ -6,11 +6,15 @@
 
 **Cause.** Blocks for which nothing may be evicted pass through memory, and what outgrows that is fetched again.
 
-**Fix.** Without a leader, a block that is wanted again after it has passed takes the place of unpinned blocks. The same readers now cost 1.16 copies.
+**Fix.** Without a leader, a block that is wanted again after it has passed takes the place of blocks that no bound job reads. The same readers now cost 1.16 copies.
+A cache learns which those are from the pins that it keeps on disk and from the relays, also after a restart: see [1468](1468-restart-lost-the-pins.md).
 
-**Test.** `cache.TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce`.
+**Test.** `cache.TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce`, `TestACacheThatRestartsWithNoLeaderRemembersThePins`.
 
-**Cost.** If only the cache has lost the leader, a job that was bound meanwhile has no pin there, and may have to fetch its input once more: see [1468](1468-restart-lost-the-pins.md).
+**Cost.** That of 1468.
 
 **Still open.** Beside pins. When pins and the file exceed disk and memory together, a second reader must evict a bound job's block, fetch again, or wait for a pin to go.
-Waiting was tried. A reader whose own file is pinned, and which reads a block twice, then waits for ever.
+Waiting was tried. A reader whose own file is pinned, and which reads a block twice, then waits for ever. If only readers of unpinned files waited,
+a second `tess cat` would hang for as long as the jobs run, and for ever if a job waits for that reader. That is worse than the refetch, and was not built.
+
+With no leader, it also remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound.
