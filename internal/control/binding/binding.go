@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -15,12 +14,6 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
-)
-
-// A job whose input does not come keeps its slot for so long, which outlasts a recall from tape.
-const (
-	yieldLeases = 10
-	leastYield  = time.Minute
 )
 
 // maxResumes is how many earlier attempts that are known to have saved a binding names. A cache keeps fewer.
@@ -70,13 +63,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 		binding.Piece = b.piece(piece)
 	}
 	settings := b.directory.GetLayout().GetSettings()
-	if !slices.ContainsFunc(piece.Earlier, func(run *queue.Run) bool { return run.GetAttempt().Starved() }) {
-		// Once only: the job is then bound when its inputs are there, unless no cache can hold them.
-		binding.YieldAfterS = max(yieldLeases*b.directory.Lease(), leastYield).Seconds()
-		if limit := settings.GetMaxWaitS(); limit > 0 {
-			binding.YieldAfterS = min(binding.GetYieldAfterS(), limit/2)
-		}
-	}
+	binding.YieldAfterS = yieldAfterS(piece.Earlier, b.directory)
 	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
 	if settings.GetMaxOutputBytes() > 0 {
 		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
