@@ -10,4 +10,4 @@
 
 **Test.** `TestAJobWhoseInputsOverflowTheCachesIsPromisedNoData`.
 
-**Cost.** None. How many such jobs run at once is unchanged, even if they read little.
+**Cost.** None. For how many such jobs run at once, see [the other part](713-oversized-jobs-ran-alone.md).

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -173,4 +174,60 @@ func TestStreamingJobsGetRoomForAllThatTheyRead(t *testing.T) {
 		t.Errorf("%d jobs were bound in room for one file, and each may fetch 30%% of one", len(bound))
 	}
 	g.audit()
+}
+
+// oversized submits streaming jobs that each read one file, which is larger than the only cache, and binds the first.
+func (g *rig) oversized(files ...uint64) AttemptID {
+	g.hold("a")
+	g.SetTraffic("a", Traffic{Capacity: gib * 2 / 5})
+	g.join(Machine{Region: "a", Cores: 8})
+	var jobs []Job
+	for _, f := range files {
+		jobs = append(jobs, reading(f))
+	}
+	g.submit(Task{User: "u", Streams: true}, jobs...)
+	bound := g.pass(5)
+	if len(bound) != 1 {
+		g.t.Fatalf("before any job has shown what it reads, bound %v", bound)
+	}
+	return bound[0].ID
+}
+
+func TestRoomForAnOversizedInputIsGivenBackOnceItsJobIsSeenToReadLittle(t *testing.T) {
+	for _, files := range [][]uint64{{1, 1, 1, 1, 1, 1}, {1, 2, 3, 4, 5, 6}} {
+		g := newRig(t, Config{Links: map[string]float64{"a": gib}})
+		g.Observe(g.oversized(files...), Usage{Computed: 1e6, Read: 10})
+		if bound := g.pass(10); len(bound) != 5 || g.ranks["a"][1] != Pinned {
+			t.Errorf("with the files %v, %d more jobs were bound, with ranks %v", files, len(bound), g.ranks["a"])
+		}
+		g.audit()
+	}
+}
+
+func TestAnOversizedInputPassesThroughOnceItsJobIsSeenToReadItAll(t *testing.T) {
+	g := newRig(t, Config{Links: map[string]float64{"a": 1000 * gib}})
+	g.Observe(g.oversized(1, 2, 3, 4, 5, 6), Usage{Computed: 1e6, Read: gib})
+	if bound := g.pass(10); len(bound) == 0 || len(bound) > 3 {
+		t.Errorf("%d more jobs were bound, and a region has three places for them", len(bound))
+	}
+	g.audit()
+}
+
+func TestANewLeaderGivesBackTheRoomOfJobsThatShareAnOversizedInput(t *testing.T) {
+	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
+	g.hold("a", 2)
+	g.SetTraffic("a", Traffic{Capacity: 2 * gib})
+	pilot, task := g.join(Machine{Region: "a", Cores: 8}), g.submit(Task{User: "u", Streams: true}, reading(2))
+	job := reading(1)
+	job.Inputs[0].Size = 5 * gib
+	for n := range uint32(2) {
+		job.ID.Task, job.ID.Job, job.ID.Attempt, job.End = task, 10+n, 1, 1
+		g.Adopt(pilot, g.tasks[task].Task, job, 0)
+	}
+	for _, id := range slices.Collect(maps.Keys(g.runs)) {
+		g.Observe(id, Usage{Computed: 1e6, Read: 10})
+	}
+	if bound := g.pass(10); len(bound) != 1 {
+		t.Errorf("bound %v", bound)
+	}
 }

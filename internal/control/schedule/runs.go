@@ -148,6 +148,9 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 		v.Observed = true
 		t := &j.Task.Appetite
 		t.Read, t.Of = t.Read+float64(u.Read), t.Of+j.ExpectedBytes()*min(done, 1)
+		if j.RanIn != nil {
+			s.stager.Observed(j, j.RanIn)
+		}
 	}
 }
 

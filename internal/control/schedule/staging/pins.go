@@ -42,6 +42,19 @@ func (p *Stager) Repin(j *state.Job, r *state.Region) {
 	}
 }
 
+// Observed judges j, which runs in r, by what its task has now been seen to read. The first job of a task is given room
+// for all its inputs, and if they exceed a cache, that keeps every other job out.
+func (p *Stager) Observed(j *state.Job, r *state.Region) {
+	if !mayOverflow(j, r) {
+		return
+	}
+	p.Repin(j, r)
+	for _, in := range j.Inputs { // Repin gives back nothing of a file that other jobs pin too
+		st := in.File.Stake(r)
+		st.Feed(min(int64(float64(st.Pins)*p.appetite(j)*float64(in.File.Size))-st.Fed, 0))
+	}
+}
+
 // UnpinFrom lets go of the inputs that only j's steps from end on read.
 func (p *Stager) UnpinFrom(j *state.Job, end uint32) {
 	for _, in := range j.Inputs {
