@@ -171,6 +171,9 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 		if queue.Finished(outcome) && (run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0) {
 			a.pilot.won = append(a.pilot.won, a.id)
 		}
+		if outcome == api.Outcome_OUTCOME_STOPPED && a.usage.GetSavedS() > 0 {
+			r.logStay(a.pilot, run.GetAttempt().GetId(), a.usage.GetWallS(), a.usage.GetSavedS())
+		}
 		r.judge(a, run.GetAttempt())
 		r.touch(a.pilot)
 	}

@@ -7,15 +7,21 @@ import (
 
 // logStays tells the log of the attempts that p still has though they have ended, so that their visits to its host are whole.
 func (r *reconciler) logStays(p *pilot) {
-	stay := func(id *api.AttemptID, wall float64) {
-		if r.own(p, id) == nil && r.Known(queue.Safeguards) {
-			r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall}}, nil)
+	stay := func(id *api.AttemptID, wall, saved float64) {
+		if r.own(p, id) == nil {
+			r.logStay(p, id, wall, saved)
 		}
 	}
 	for _, h := range p.request.GetHeld() {
-		stay(h.GetId(), 0)
+		stay(h.GetId(), 0, h.GetUsage().GetSavedS())
 	}
 	for _, report := range p.request.GetReports() {
-		stay(report.GetId(), report.GetUsage().GetWallS())
+		stay(report.GetId(), report.GetUsage().GetWallS(), report.GetUsage().GetSavedS())
+	}
+}
+
+func (r *reconciler) logStay(p *pilot, id *api.AttemptID, wall, saved float64) {
+	if r.Known(queue.Safeguards) {
+		r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall, SavedS: saved}}, nil)
 	}
 }

@@ -747,7 +747,8 @@ type Stay struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *api.AttemptID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	WallS         float64                `protobuf:"fixed64,3,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"` // for how long it ran; 0 if it still does
+	WallS         float64                `protobuf:"fixed64,3,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"`    // for how long it ran; 0 if it still does
+	SavedS        float64                `protobuf:"fixed64,4,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // how much of its job was saved by then
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -799,6 +800,13 @@ func (x *Stay) GetIncarnation() uint64 {
 func (x *Stay) GetWallS() float64 {
 	if x != nil {
 		return x.WallS
+	}
+	return 0
+}
+
+func (x *Stay) GetSavedS() float64 {
+	if x != nil {
+		return x.SavedS
 	}
 	return 0
 }
@@ -861,8 +869,9 @@ type Run struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       *api.Attempt           `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"` // what it takes of the pilot
-	Retained      bool                   `protobuf:"varint,5,opt,name=retained,proto3" json:"retained,omitempty"`  // was live in a restored backup, so may have committed since: its object is never tombstoned
+	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"`           // what it takes of the pilot
+	Retained      bool                   `protobuf:"varint,5,opt,name=retained,proto3" json:"retained,omitempty"`            // was live in a restored backup, so may have committed since: its object is never tombstoned
+	SavedS        float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // of a stopped attempt, as a Stay gave it; the books have it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -923,6 +932,13 @@ func (x *Run) GetRetained() bool {
 		return x.Retained
 	}
 	return false
+}
+
+func (x *Run) GetSavedS() float64 {
+	if x != nil {
+		return x.SavedS
+	}
+	return 0
 }
 
 // Submit logs a task in one command or several. The first has `info`, later ones `draft`, and the last `seal`.
@@ -3952,19 +3968,21 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"c\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"|\n" +
 	"\x04Stay\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
-	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\"1\n" +
+	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\x12\x17\n" +
+	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa7\x01\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xc0\x01\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
 	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x1a\n" +
-	"\bretained\x18\x05 \x01(\bR\bretainedJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
+	"\bretained\x18\x05 \x01(\bR\bretained\x12\x17\n" +
+	"\asaved_s\x18\x06 \x01(\x01R\x06savedSJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +

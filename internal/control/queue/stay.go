@@ -15,7 +15,8 @@ const stopMs = 2000
 // stay files a second, longer visit for an attempt that went on after it was ended here, as one does whose pilot is cut off.
 func (s *step) stay(c *Stay) {
 	id, h, info := c.GetId(), &History{}, &Info{}
-	if t, at := s.find(id.GetTask(), id.GetJob()); at != absent {
+	t, at := s.find(id.GetTask(), id.GetJob())
+	if at != absent {
 		h = s.history(t, id.GetJob())
 	} else {
 		s.Get(jobsKey(id.GetTask()).U32(id.GetJob()), h)
@@ -26,6 +27,9 @@ func (s *step) stay(c *Stay) {
 	if i < 0 {
 		return
 	}
+	if at != absent {
+		s.creditSaved(t, h, i, c.GetSavedS())
+	}
 	a, end := proto.CloneOf(h.GetRuns()[i].GetAttempt()), s.now
 	if ran := c.GetWallS() * 1000; ran > 0 && ran < float64(end-a.GetStartedMs()) {
 		end = a.GetStartedMs() + int64(ran)
@@ -35,6 +39,24 @@ func (s *step) stay(c *Stay) {
 		a.EndedMs = end
 		s.fileVisit(info.GetUser(), a)
 	}
+}
+
+// creditSaved moves what a stopped attempt had saved from lost to useful time, once. The stop came before its pilot's word.
+func (s *step) creditSaved(t *task, h *History, i int, saved float64) {
+	run := proto.CloneOf(h.GetRuns()[i]) // the feed has shared the old one
+	a, before := run.GetAttempt(), 0.0
+	for _, other := range h.GetRuns()[:i] {
+		if other.GetAttempt().GetId().GetPiece() == a.GetId().GetPiece() {
+			before = max(before, other.GetSavedS(), other.GetAttempt().GetUsage().GetSavedS())
+		}
+	}
+	if a.GetOutcome() != api.Outcome_OUTCOME_STOPPED || a.GetUsage() != nil || run.GetSavedS() > 0 || !(saved > before) || day(a.GetEndedMs()) != day(s.now) {
+		return
+	}
+	run.SavedS, h.Runs[i] = saved, run
+	s.Put(jobsKey(t.ID).U32(a.GetId().GetJob()), h)
+	useful := float64(min(wallSeconds(a), saved-before) * float64(max(run.GetResources().GetCores(), 1)))
+	s.book(t, a, &Account{UsefulS: useful, LostS: -useful})
 }
 
 func (c *Command) hasStay() bool {

@@ -34,3 +34,25 @@ func TestAVisitLastsWhileACutOffPilotHasTheAttempt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSavedTimeOfAHeldJobIsUseful(t *testing.T) {
+	m := newMember(t)
+	m.now = m.now.Truncate(24 * time.Hour).Add(25 * time.Hour)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
+	control := func(action Control_Action) {
+		m.do(&Command{Kind: &Command_Control{Control: &Control{Action: action, Task: task, By: "ada"}}})
+	}
+	for attempt, saved := range []float64{50, 105} {
+		id := &api.AttemptID{Task: task, Attempt: uint32(attempt + 1)}
+		m.do(batchCommand(0, bindOp(id, 1)))
+		m.now = m.now.Add(time.Minute)
+		control(Control_ACTION_HOLD)
+		for range 2 { // a pilot mentions it until it has stopped
+			m.do(batchCommand(0, &Op{Stay: &Stay{Id: id, Incarnation: 1, SavedS: saved}}))
+		}
+		control(Control_ACTION_RELEASE)
+	}
+	if account := m.q.user("ada").account; account.GetUsefulS() != 105 || int(account.GetLostS()) != 15 {
+		t.Errorf("of two minutes, 105 s were saved, and the books have %v", account)
+	}
+}

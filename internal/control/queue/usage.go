@@ -94,10 +94,14 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	}
 	cores := float64(max(run.GetResources().GetCores(), 1))
 	spent.UsefulS, spent.LostS = float64(useful*cores), float64((wall-useful)*cores) // the conversions forbid fused arithmetic, which differs by CPU
+	s.book(t, a, spent)
+	s.fileVisit(t.User, a)
+}
+
+func (s *step) book(t *task, a *api.Attempt, spent *Account) {
 	s.today(s.spender(BySite, a.GetSite())).add(spent)
 	s.today(t.owner).add(spent)
 	s.today(s.spender(ByGroup, t.Group)).add(spent)
-	s.fileVisit(t.User, a)
 }
 
 // wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.

@@ -23,6 +23,12 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 			if len(id) != tokenIDLength || strings.Trim(id, "abcdefghijklmnopqrstuvwxyz234567") != "" {
 				return fmt.Errorf("%q is not a token's id, which has %d letters and digits: see `tess admin token list`", what.TokenId, tokenIDLength)
 			}
+			for _, n := range next.Directory.Servers(api.Role_ROLE_MATCHMAKER, "") { // it would stop, and still count towards the quorum
+				if next.NodeTokens[n.GetName()] == id && !slices.Contains(next.Directory.Revoked, id) {
+					return fmt.Errorf("%s runs on that token, and keeps it when given a newer one. `tess admin node remove %[1]s` revokes it, "+
+						"and the matchmaker can then join again with an empty folder", n.GetName())
+				}
+			}
 			next.revoke(id)
 			return nil
 		case *api.RevokeRequest_Ban:

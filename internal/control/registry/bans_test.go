@@ -1,9 +1,11 @@
 package registry_test
 
 import (
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node/nodetest"
 )
@@ -66,5 +68,25 @@ func TestASessionCarriesTheEndOfItsSitesToken(t *testing.T) {
 	resp, err := g.Registry.Enter(auth.WithCaller(t.Context(), site), &api.EnterRequest{Pilot: "p"})
 	if session, _ := auth.Peek(resp.GetSession()); err != nil || session.GetEndsMs() != site.GetExpiresMs() {
 		t.Errorf("got %v, %v", session, err)
+	}
+}
+
+func TestTheTokenThatAMatchmakerRunsOnIsNotRevokedAlone(t *testing.T) {
+	g := nodetest.New(t, nil)
+	name := g.Matchmaker.Name
+	var own string
+	if err := g.Registry.Log(t.Context(), func(s *registry.State) { own = s.NodeTokens[name] }); err != nil {
+		t.Fatal(err)
+	}
+	spare := issue(t, g, &api.IssueTokenRequest{Role: api.Role_ROLE_MATCHMAKER, Name: name})
+	revoke := func(id string) error {
+		_, err := g.Registry.Revoke(t.Context(), &api.RevokeRequest{What: &api.RevokeRequest_TokenId{TokenId: id}})
+		return err
+	}
+	if err := revoke(own); err == nil || !strings.Contains(err.Error(), "tess admin node remove "+name) {
+		t.Errorf("the token in use: %v", err)
+	}
+	if err := revoke(spare.GetId()); err != nil || !g.Directory().Refuses(spare) {
+		t.Errorf("a spare token: %v", err)
 	}
 }
