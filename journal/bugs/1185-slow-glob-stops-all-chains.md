@@ -6,10 +6,10 @@
 
 **Cause.** The bound was on the expansion and not on the matching, which nothing interrupted. One user could hold all eight places for starting tasks.
 
-**Fix.** Users take turns at those places, and one holds at most four. A request matches outputs on one core, stops when its context ends, and is refused past 10 s plus 5 ms a name.
+**Fix.** Users take turns at those places, and one holds at most four. A request matches outputs, or the archive's names in `dataset add`, on one core, stops when its context ends, and is refused past 10 s plus 5 ms a name.
 
-**Test.** `TestAPatternThatIsSlowToMatchIsRefused`, `TestOnlyMatchingThatStaysSlowIsRefused`, `TestMatchingStopsWhenItsCallerHasGone`, `TestOneUsersStartsLeaveOthersAPlaceAndATurn`.
+**Test.** `TestAPatternThatIsSlowToMatchIsRefused`, `TestAPatternThatIsSlowToMatchInTheArchiveIsRefused`, `TestOnlyMatchingThatStaysSlowIsRefused`, `TestMatchingStopsWhenItsCallerHasGone`, `TestOneUsersStartsLeaveOthersAPlaceAndATurn`.
 
 **Cost.** One user's tasks start four at a time, and a request's matching is no longer parallel. Neither is measured.
 
-**Still open.** `cancel` does not interrupt a start, which ends by its budget. Patterns matched against the archive's names in `dataset add` have no such budget. Neither was attempted.
+**Still open.** `cancel` does not interrupt a start, which ends by its budget. Not attempted.

@@ -6,10 +6,8 @@
 
 **Cause.** The sum of the sizes overflowed and was used as an index. The panic then stopped in a deferred wait for the leader's other loops. The timers, caches, checkpoint servers and pilots had the same wait.
 
-**Fix.** The dispatcher recovers, logs the stack, starts again from the log and fails `grid --check`. Other loops take the process with them, and a member whose loop outlasts its leadership by 30 s starts again. A job of over 8 PiB is refused, or fails if it is logged already.
+**Fix.** The dispatcher recovers, logs the stack, starts again from the log and fails `grid --check`. Other loops take the process with them, and a member whose loop outlasts its leadership by 30 s starts again. A job of over 8 PiB is refused, or fails if it is logged already. A dataset of 8 EiB or more, whose size wrapped round, is refused too.
 
-**Test.** `TestAfterAPanicTheDispatcherStartsAgainAndSaysSo`, `TestALoggedJobWhoseSizesOverflowFailsAlone`, `TestAJobWhoseSizesAddUpToTooMuchIsRefused`, `TestALoopThatOutlivesItsLeadershipIsAnError`.
+**Test.** `TestAfterAPanicTheDispatcherStartsAgainAndSaysSo`, `TestALoggedJobWhoseSizesOverflowFailsAlone`, `TestAJobWhoseSizesAddUpToTooMuchIsRefused`, `TestADatasetsSizeNeverWrapsRound`, `TestALoopThatOutlivesItsLeadershipIsAnError`.
 
 **Cost.** None.
-
-**Still open.** The size shown for a dataset of over 8 EiB wraps round. Not attempted.

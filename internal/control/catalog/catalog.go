@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -81,7 +82,9 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	case c.GetVersion() == version && c.GetStrictAppend() != nil:
 		result.Dataset, result.Err = appendFiles(tx, now, c.GetStrictAppend(), registering(true))
 	case c.GetVersion() == version && c.GetProvenAppend() != nil:
-		result.Dataset, result.Err = appendFiles(tx, now, c.GetProvenAppend(), registerProven)
+		if result.Err = c.GetProvenAppend().checkTotal(tx); result.Err == nil {
+			result.Dataset, result.Err = appendFiles(tx, now, c.GetProvenAppend(), registerProven)
+		}
 	case c.GetVersion() == version && c.GetAliases() != nil:
 		result.Err = addAliases(tx, c.GetAliases())
 	case c.GetVersion() == version && c.GetSetHash() != nil:
@@ -200,6 +203,21 @@ func (a *Append) checkKey(draft *Header) error {
 		return record.Refuse(record.ErrConflict, "the request with key %q has been given up: start again with another key", a.GetKey())
 	} else if name := draft.GetDataset().GetName(); name != a.GetName() {
 		return record.Refuse(record.ErrConflict, "key %q was used for the dataset %s: choose another key", a.GetKey(), name)
+	}
+	return nil
+}
+
+// checkTotal refuses new files whose sizes would make the dataset's overflow.
+func (a *Append) checkTotal(tx *record.Txn) error {
+	h, _ := a.draft(tx)
+	if a.GetOffset() != h.GetDataset().GetFiles() {
+		return nil
+	}
+	room := math.MaxInt64 - h.GetDataset().GetBytes()
+	for _, f := range a.GetFiles() {
+		if room -= f.GetSize(); room < 0 {
+			return record.Refuse(record.ErrInvalid, "the files of dataset %s add up to 8 EiB or more: check the sizes in the list", a.GetName())
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package userapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -187,10 +188,25 @@ func groupByBase(patterns []string) (map[string][]string, error) {
 }
 
 // matchArchive lists the files under base that fit some patterns, or lie in a folder that does. Each must find one.
-func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]listedFile, error) {
-	wanted := func(path string) bool {
-		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.CoversVisible(pattern, path) })
+func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) (_ []listedFile, err error) {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer func() { err = cmp.Or(context.Cause(ctx), err) }() // once stopped, no name has fitted
+	budgeted := func(match func() bool) bool {
+		ok, err := ls.matching.match(ctx, match)
+		if err != nil {
+			stop(err)
+		}
+		return ok
 	}
+	anyPattern := func(fits func(pattern, path string) bool) func(path string) bool {
+		return func(path string) bool {
+			return budgeted(func() bool {
+				return slices.ContainsFunc(patterns, func(pattern string) bool { return fits(pattern, path) })
+			})
+		}
+	}
+	wanted := anyPattern(glob.CoversVisible)
 	l, err := ls.askOrigins(ctx, origins, []string{base}, wanted)
 	if err != nil {
 		return nil, err
@@ -199,22 +215,25 @@ func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base st
 		return nil, invalid("%q cannot be matched: %s", patterns[0], cause)
 	}
 	named := []string{base}
-	for _, folder := range l.empty { // a shell would name those that a pattern fits
-		if slices.ContainsFunc(patterns, func(p string) bool {
-			return !strings.Contains(p, "**") && glob.Match(p, folder.path) && glob.CoversVisible(p, folder.path)
-		}) {
+	shellNames := anyPattern(func(p, folder string) bool {
+		return !strings.Contains(p, "**") && glob.Match(p, folder) && glob.CoversVisible(p, folder)
+	})
+	for _, folder := range l.empty {
+		if shellNames(folder.path) {
 			named = append(named, folder.path)
 		}
 	}
 	if err := ls.checkEmptyFolders(ctx, l, named, wanted); err != nil {
 		return nil, err
 	}
-	for _, pattern := range patterns {
-		if !slices.ContainsFunc(l.files, func(f listedFile) bool { return glob.CoversVisible(pattern, f.GetPath()) }) {
-			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", pattern)
-		}
+	unmatched := slices.Clone(patterns)
+	if !slices.ContainsFunc(l.files, func(f listedFile) bool {
+		return budgeted(func() bool {
+			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return glob.CoversVisible(pattern, f.GetPath()) })
+			return len(unmatched) == 0
+		})
+	}) {
+		return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", unmatched[0])
 	}
-	return l.files, ls.checkUnused(l.empty, func(folder string) bool {
-		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.ReachesInto(pattern, folder) })
-	})
+	return l.files, ls.checkUnused(l.empty, anyPattern(glob.ReachesInto))
 }

@@ -29,6 +29,7 @@ type lister struct {
 	*Service
 	silence   time.Duration
 	skipEmpty bool
+	matching  matchBudget
 
 	mu      sync.Mutex
 	entries int
@@ -37,7 +38,7 @@ type lister struct {
 
 // newLister returns one that must be closed.
 func (svc *Service) newLister(skipEmpty bool) *lister {
-	return &lister{Service: svc, silence: listSilence, skipEmpty: skipEmpty}
+	return &lister{Service: svc, silence: listSilence, skipEmpty: skipEmpty, matching: matchBudget{now: time.Now}}
 }
 
 func (ls *lister) close() {

@@ -30,7 +30,7 @@ func (b *matchBudget) match(ctx context.Context, fits func() bool) (bool, error)
 		return false, err
 	}
 	if b.spent > matchingBase+time.Duration(b.names)*matchingPerName {
-		return false, invalid("the pattern takes too long to match against these outputs' names: use one with fewer braces and wildcards")
+		return false, invalid("the pattern takes too long to match against these files' names: use one with fewer braces and wildcards")
 	}
 	began := b.now()
 	ok := fits()
