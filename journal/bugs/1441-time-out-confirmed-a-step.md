@@ -11,5 +11,3 @@
 **Test.** `TestRunningOutOfSomethingThatIsThenRaisedConfirmsNoStep`, `TestAJobGoesBackToWhereItRanOutOfTimeRatherThanWhereItFailed`.
 
 **Cost.** One more move for a step that runs out of memory on every try; not measured.
-
-**Limit.** A machine on which jobs hang looks like one that needed more time. If it is the only other machine, and the program has failed on the sound one, it gets the last try. The job then fails, where before it did so by chance.

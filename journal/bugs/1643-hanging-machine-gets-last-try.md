@@ -1,11 +1,15 @@
-# A machine that hangs gets a job's last try
+# A machine that hangs got a job's last try
 
 **Found by** an independent model tester of the fixes.
 
-**How it shows.** Of two machines, one hangs every run. A job whose program has failed once on the sound one uses its other tries on the hanging one. In 0.5.0 that happened by chance.
+**How it showed.** Of two machines, one hung every run. A job whose program had failed once on the sound one used its other tries on the hanging one.
 
-**Cause.** The fix of 1441 ranks a place where a job ran out of time above one where it failed, however often it has run out (`state/avoid.go`). That fix stays, since without it a sound step is left out.
+**Cause.** A place where a job ran out of time ranks above one where it failed (1441). No ranking can be right: after a time-out here and a failure there, either machine may be the bad one, and one try is left.
 
-**Attempts.** None yet. A place where the job has twice run out with no step finished could count as failed.
+**Fix.** The job may have both. A last try that runs out of time with no new step finished is passed on, once for each step, if the program has failed on another machine. It confirms a bad step only if its machine has finished none of the job's. And of two places where a job ran out of time, it goes back to the one where it had less.
 
-**Test.** Its script in `known-issues/`.
+**Test.** `dispatch.TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry`, `TestAJobThatRanOutOfTimeTwiceGoesBackToWhereItHadLess`, `queue.TestALastTryIsSparedOnlyIfItsMachineMayHaveHung`, `TestASparedTryConfirmsAStepOnlyIfItsMachineHasFinishedNone`.
+
+**Cost.** A doomed job that both fails and hangs runs once more. A job that has run out of time on both of two machines waits for the first.
+
+**Limit.** A bad machine still costs a try. A job that needs over twice its `--time`, and has its first try on the hanging one of two machines, fails: that looks just like a job that hangs everywhere.

@@ -21,7 +21,7 @@ const (
 	freeFaults = 5
 )
 
-// attribute returns the report to log for a: the pilot's, or a failure if the job has used up its freeFaults.
+// attribute returns the report to log for a: the pilot's, unless the job's history puts the blame elsewhere.
 func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	a.diskFault = report.GetFault() == api.Fault_FAULT_MACHINE
 	if o := report.GetOutcome(); r.tooLarge(a) && (o == api.Outcome_OUTCOME_SYSTEM_FAULT || o == api.Outcome_OUTCOME_RECLAIMED) {
@@ -29,7 +29,8 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 		failure.Outcome, failure.Reason = api.Outcome_OUTCOME_FAILED, r.tooLargeWords(a)+": split the work into more jobs"
 		return failure
 	}
-	if a.ending || report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
+	late := report.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME
+	if a.ending || !late && report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
 		return report
 	}
 	j := r.job(a.id.JobID)
@@ -37,6 +38,12 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 		return report
 	}
 	piece := j.Piece(a.id.Piece, a.end)
+	if late {
+		if spared := piece.Spare(report); spared != nil && r.Known(queue.Safeguards) {
+			return spared
+		}
+		return report
+	}
 	if report.GetUsage().GetSavedS() > piece.SavedS {
 		return report
 	}

@@ -25,3 +25,28 @@ func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T)
 		})
 	}
 }
+
+func TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry(t *testing.T) {
+	g := start(t, nil)
+	task, sound, hanging := g.submit(1), g.pilot("sound"), g.pilot("hanging")
+	end := func(p *pilot, b *api.Binding, outcome api.Outcome) {
+		report := &api.Report{Id: b.GetId(), Outcome: outcome}
+		p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+	}
+	first := sound.take()
+	g.eventually("both pilots are heard", func() bool {
+		sound.sync(holding(first))
+		hanging.sync(nil)
+		return g.Enrolled(t.Context()) == 2
+	})
+	end(sound, first, api.Outcome_OUTCOME_FAILED)
+	end(hanging, hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
+	end(hanging, hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
+	if j := g.job(task); j.State == queue.Failed {
+		t.Fatal(j.Reason)
+	}
+	end(sound, sound.take(), api.Outcome_OUTCOME_FAILED)
+	if j := g.job(task); j.State != queue.Failed {
+		t.Errorf("after its last try it is %s", j.State)
+	}
+}

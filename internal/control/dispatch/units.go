@@ -172,18 +172,28 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		}
 		u.Starved = u.Starved || a.Starved()
 	}
-	for _, a := range p.Avoided() {
-		if at := place(a.GetSite(), a.GetHost(), a.GetPilot()); queue.Outgrew(a) {
-			u.Avoid = slices.Insert(u.Avoid, 0, at)
-			u.Outgrew++
-		} else {
-			u.Avoid = append(u.Avoid, at)
-		}
-	}
+	u.Avoid, u.Outgrew = avoided(p)
 	if p.Merges() {
 		u.Resume = nearParts(j)
 	}
 	return u
+}
+
+// avoided returns where a piece has failed, beginning with the so many places that it only outgrew.
+// One where it ran out of time that had been raised already may hang its jobs, and is not among those.
+func avoided(p *queue.Piece) (places []schedule.Place, outgrew int) {
+	raised := false
+	for _, a := range p.Avoided() {
+		at, late := place(a.GetSite(), a.GetHost(), a.GetPilot()), a.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME
+		if !queue.Outgrew(a) || late && raised {
+			places = append(places, at)
+		} else {
+			places = slices.Insert(places, 0, at)
+			outgrew++
+		}
+		raised = raised || late
+	}
+	return places, outgrew
 }
 
 // timeToSave is how long a job that saves must run before it can. With only steps that is one of them, since

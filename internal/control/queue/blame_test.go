@@ -95,3 +95,64 @@ func TestPilotsOfOneHostConfirmEachOtherOnlyIfThereIsNoOtherHost(t *testing.T) {
 		t.Errorf("once the other host has gone, %v are confirmed", s)
 	}
 }
+
+func TestALastTryIsSparedOnlyIfItsMachineMayHaveHung(t *testing.T) {
+	ranOut := func(pilot string, step uint32) *api.Attempt {
+		a := failedAt(pilot, step)
+		a.Outcome = api.Outcome_OUTCOME_OUT_OF_TIME
+		return a
+	}
+	spared := passedOn("b", 2, 3)
+	spared.Reason = sparedWords
+	for name, c := range map[string]struct {
+		tries    uint32
+		attempts []*api.Attempt // the last is reported
+		want     bool
+	}{
+		"it hangs again":        {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), ranOut("b", 2)}, true},
+		"on a third machine":    {2, []*api.Attempt{failedAt("a", 2), failedAt("c", 2), ranOut("b", 2)}, true},
+		"at the next bad step":  {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), spared, passedOn("a", 4, 5), ranOut("b", 4)}, true},
+		"at the same step":      {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), spared, ranOut("b", 2)}, false},
+		"it has another try":    {1, []*api.Attempt{failedAt("a", 2), ranOut("b", 2)}, false},
+		"it got further":        {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), ranOut("b", 3)}, false},
+		"it ran out everywhere": {2, []*api.Attempt{ranOut("a", 2), ranOut("b", 2), ranOut("a", 2)}, false},
+		"on the only machine":   {2, []*api.Attempt{failedAt("b", 2), ranOut("b", 2), ranOut("b", 2)}, false},
+		"its program fails":     {2, []*api.Attempt{failedAt("a", 2), ranOut("b", 2), failedAt("b", 2)}, false},
+	} {
+		n := len(c.attempts) - 1
+		last, live := c.attempts[n], &api.Attempt{Pilot: c.attempts[n].GetPilot()}
+		j := sixSteps(c.tries, append(c.attempts[:n:n], live)...)
+		report := &api.Report{Id: live.GetId(), Outcome: last.GetOutcome(), Usage: last.GetUsage()}
+		got := j.Piece(0, 6).Spare(report)
+		if (got != nil) != c.want || got != nil && (CostsTry(got.GetOutcome()) || got.GetUsage().GetFailedEnd() != last.GetUsage().GetNextStep()+1) {
+			t.Errorf("%s: it logs %v", name, got)
+		}
+		j.Task.Info = &Info{Spec: &api.TaskSpec{HardTime: true}}
+		if got := j.Piece(0, 6).Spare(report); got != nil {
+			t.Errorf("%s: with --hard-time it logs %v", name, got)
+		}
+	}
+}
+
+func TestASparedTryConfirmsAStepOnlyIfItsMachineHasFinishedNone(t *testing.T) {
+	for pilot, want := range map[string]int{"a": 1, "b": 0} {
+		ranOut, spared, last := failedAt("b", 2), passedOn("b", 2, 3), &api.Attempt{Pilot: "a"}
+		ranOut.Outcome, spared.Reason = api.Outcome_OUTCOME_OUT_OF_TIME, sparedWords
+		attempts := []*api.Attempt{failedAt("a", 2), ranOut, spared, last}
+		if pilot == "b" {
+			attempts[0], attempts[1] = attempts[1], attempts[0]
+		}
+		if c := sixSteps(2, attempts...).Piece(0, 6).Confirmed(last.GetId()); c == nil || len(c.GetSteps()) != want {
+			t.Errorf("if %s did the first steps, it is told %v", pilot, c)
+		}
+	}
+}
+
+func TestAPieceIsSparedForWhatItsJobMetInAnEarlierStep(t *testing.T) {
+	live := &api.Attempt{Pilot: "b"}
+	j := sixSteps(2, failedAt("a", 2), live)
+	live.Id.Piece, j.History.Pieces = 4, []*PieceState{{}, {First: 4, Counts: &History{Tries: 2}}, {First: 6}}
+	if j.Piece(4, 6).Spare(&api.Report{Id: live.GetId(), Outcome: api.Outcome_OUTCOME_OUT_OF_TIME, Usage: &api.Usage{NextStep: 4}}) == nil {
+		t.Error("it fails its job")
+	}
+}
