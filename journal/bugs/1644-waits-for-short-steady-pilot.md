@@ -1,11 +1,13 @@
-# A long job waits for an idle steady pilot that ends too soon
+# A long job waited for an idle steady pilot that ended too soon
 
 **Found by** an independent model tester of the fixes.
 
-**How it shows.** One steady pilot is busy for hours, and another is idle with ten minutes left. A long job waits beside an idle reclaimable pilot, as in 0.5.0.
+**How it showed.** One steady pilot was busy for hours, and another idle with ten minutes left. A long job waited beside an idle reclaimable pilot, as in 0.5.0.
 
-**Cause,** by reading. The expected wait takes the time left from the latest pilot of a shape, and the free cores from all of them (`matching/risk.go`).
+**Cause.** The expected wait counted all of a region's idle steady cores, whether or not the job could use them.
 
-**Attempts.** None yet.
+**Fix.** It leaves out those of idle pilots that lack the time, memory, disk, cores or tags, or serve another user.
 
-**Test.** Its script in `known-issues/`.
+**Test.** `TestAJobDoesNotWaitForIdleSteadyCoresThatItCannotUse`.
+
+**Cost.** A look at each kind of idle pilot when such a job is reviewed; not measured.

@@ -31,8 +31,7 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 		return state.Steady
 	case !j.Saves:
 		return min(m.lifeWorthRisking(j), firstChoice)
-	case unsaved > SaveLeases*m.Config.Lease && m.Now-j.Entered < m.Config.Lease && // in case the idle cores are of no use to it
-		slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool { return m.mayRunSteady(j, sh) && sh.Region.SteadyFree >= j.Need.Cores }):
+	case unsaved > SaveLeases*m.Config.Lease && m.steadySlotIdles(j):
 		return firstChoice
 	}
 	return 0
@@ -85,20 +84,30 @@ func (m *Matcher) mayRunSteady(j *state.Job, sh *state.Shape) bool {
 	return sh.Site == nil && sh.Pilots > 0 && near && sh.HasRoom(j) && sh.HasTime(j, m.Now) && !j.Spots[r.Index].Avoided
 }
 
+// steadySlotIdles reports whether a machine that is never reclaimed could start j now. It is not waited for beyond a lease, in case it will not.
+func (m *Matcher) steadySlotIdles(j *state.Job) bool {
+	return m.Now-j.Entered < m.Config.Lease && slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool {
+		return m.mayRunSteady(j, sh) && m.SteadyFreeFor(j, sh.Region) >= j.Need.Cores
+	})
+}
+
 // lifeWorthRisking is how long machines must last on average for j, which cannot save, to risk one rather than wait for a steady one.
 //
 // A job of length l loses about l²/2L to machines that last L. Once there is no time left to start again, a reclaim of any
 // of its task's jobs holds the whole task up, so they all count.
 func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 	length, wait := float64(j.Length), state.Never
+	if length < SaveLeases*m.Config.Lease {
+		return 0
+	}
 	for _, sh := range j.Class.Shapes {
 		if r := sh.Region; m.mayRunSteady(j, sh) {
 			// It may be the last of those that find no free core there.
-			queue := max(r.Unsaved-float64(r.SteadyFree)*length, 0)
+			queue := max(r.Unsaved-float64(m.SteadyFreeFor(j, r))*length, 0)
 			wait = min(wait, queue/float64(r.Steady))
 		}
 	}
-	if wait == state.Never || length < SaveLeases*m.Config.Lease {
+	if wait == state.Never {
 		return 0
 	}
 	exposed := 1.0
