@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -164,8 +163,8 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		if a.GetUsage().GetNewSaveFormat() && !slices.Contains(u.Needs.Tags, api.SafeguardsTag) { // an older pilot would start from nothing
 			u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.SafeguardsTag)
 		}
-		if !j.Saves && !queue.CostsTry(a.GetOutcome()) { // it takes at least as long as it ran before it was interrupted
-			u.Estimate = max(u.Estimate, longRun(a.GetUsage()))
+		if !j.Saves && !queue.CostsTry(a.GetOutcome()) {
+			u.Lost = append(u.Lost, max(usage(a.GetUsage()).Computed, 0))
 		}
 		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
@@ -203,14 +202,6 @@ func timeToSave(p *queue.Piece) float64 {
 		return 0
 	}
 	return min(p.Needs.GetEstimateS(), p.Needs.GetTimeS()) / float64(p.Job.Steps.Count())
-}
-
-// longRun is how long an attempt computed, if that was an hour or more. A shorter run says too little of its job's length.
-func longRun(u *api.Usage) float64 {
-	if ran := u.GetWallS() - u.GetStalledS(); ran >= time.Hour.Seconds() {
-		return ran
-	}
-	return 0
 }
 
 // share is a piece's part of its job's work, by the bytes that its steps read, or else by their number.

@@ -18,7 +18,7 @@ func TestAJobThatWentOnUnsavedCountsAsOneThatCannotSave(t *testing.T) {
 		j.Task = &queue.View{Info: info}
 		return unit(1, j.Piece(0, uint32(j.Steps.Count())))
 	}
-	if u := describe(&api.Program{}, ""); u.Estimate != 7200 {
+	if u := describe(&api.Program{}, ""); u.Estimate != 0 || !slices.Equal(u.Lost, []float64{7200}) {
 		t.Errorf("a job with no estimate that has lost two hours: %+v", u)
 	}
 	saver := &api.Program{Checkpoint: "state"}

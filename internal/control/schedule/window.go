@@ -182,6 +182,9 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		j.Inputs[i].File.Size = in.Size
 		j.Bytes += in.Size
 	}
+	for _, lost := range spec.Lost {
+		j.Lost, j.AtLeast = j.Lost+float32(lost), max(j.AtLeast, float32(lost))
+	}
 	j.Features = forecast.Job{Estimate: spec.Estimate, Bytes: j.Bytes, Cores: j.Need.Cores}
 	if piece {
 		j.Share = float32(spec.Share)

@@ -29,6 +29,8 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 		return 0
 	case m.risksTooMuch(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
 		return state.Steady
+	case !j.Saves && unknownLength(j) && m.steadySlotIdles(j):
+		return firstChoice
 	case !j.Saves:
 		return min(m.lifeWorthRisking(j), firstChoice)
 	case unsaved > SaveLeases*m.Config.Lease && m.steadySlotIdles(j):
@@ -37,10 +39,15 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	return 0
 }
 
-// risksTooMuch reports whether j would go too long unsaved, at a risk that its owner has not chosen.
+// unknownLength reports whether neither j's owner nor its task has said anything of how long it takes.
+func unknownLength(j *state.Job) bool {
+	return j.Task.RunTimes.Finished == 0 && j.Features.Estimate == 0
+}
+
+// risksTooMuch reports whether j would go too long unsaved, or has lost as much already, at a risk that its owner has not chosen.
 func (m *Matcher) risksTooMuch(j *state.Job) bool {
 	interval := cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
-	return unsavedTime(j) >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
+	return max(unsavedTime(j), float64(j.Lost)) >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
 }
 
 // Confines reports whether j would be kept to steady machines, of which one is known to fit it. j cannot save, and is not waiting yet.
@@ -135,7 +142,7 @@ func rounded(life float64) float32 { return float32(math.Exp2(2 * math.Round(mat
 // guessTime sets the time that j needs, unless its user has. It would be lost on a pilot that is about to end, so it needs the
 // time that it is expected to take. That is a guess and must not strand it: the pilots with most time left always fit.
 func (m *Matcher) guessTime(j *state.Job) {
-	if j.Need.Time > 0 && !j.Guessed || j.Reserved != nil || j.Task.RunTimes.Finished == 0 && j.Features.Estimate == 0 {
+	if j.Need.Time > 0 && !j.Guessed || j.Reserved != nil || unknownLength(j) && j.AtLeast < j.Length {
 		return
 	}
 	var longest float64

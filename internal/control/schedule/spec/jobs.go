@@ -45,6 +45,8 @@ type Job struct {
 	Outgrew int
 	// AvoidsUntil is when it may go back to those places if no other is known.
 	AvoidsUntil float64
+	// Lost is how long each of its interrupted attempts computed, if it cannot save.
+	Lost []float64
 	// Starved says that an earlier attempt gave up waiting for an input, so the job waits until all are there.
 	Starved bool
 	// Preempted counts the earlier attempts that were stopped on purpose.

@@ -53,6 +53,8 @@ type Job struct {
 	Length   float32      // the part of that which is left to this unit
 	Urgency  float32      // the time that it needs before the queue's end
 	Done     float64      // run time that its save covers, beyond whole steps
+	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
+	AtLeast  float32      // the longest of those runs
 
 	Saves       bool
 	Guessed     bool  // need.time is what it is expected to take, and not its user's limit
@@ -130,7 +132,7 @@ func (s *Grid) Width(j *Job) float64 {
 // Estimate works out j's lengths and urgency afresh. The caller keeps the sums that they are part of.
 func (s *Grid) Estimate(j *Job) {
 	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
-	length := whole * float64(j.Share)
+	length := max(whole*float64(j.Share), float64(j.AtLeast))
 	j.Whole, j.Length = float32(whole), float32(max(forecast.Left(length, j.Done), 1e-3))
 	urgency := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, max(length, 1e-3), j.Done)
 	switch {
