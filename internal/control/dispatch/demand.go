@@ -12,15 +12,19 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/auth"
 )
 
 // offerCycles is how many of its factory's cycles an offer stands for.
 const offerCycles = 3
 
-// hostCycles is for how many cycles after its last new pilot a factory's next is expected on the same host.
-// After that one is tried, since the site may have others.
-const hostCycles = 32
+// Once a factory's newest pilot is like another of its last recentPilots, the next is expected to be like one of those.
+// That lapses hostCycles after the newest came, since the site may have other hosts.
+const recentPilots, hostCycles = 8, 32
+
+// A berth is where a pilot started, and the one user whom it serves there, if it names one.
+type berth struct{ host, user string }
 
 // A factory is what one has last offered.
 type factory struct {
@@ -30,7 +34,7 @@ type factory struct {
 	patience float64         // how long its pilots may have cores to spare
 	left     []string        // its pilots that have been forgotten since
 	known    map[string]bool // its pilots that were heard then
-	hosts    [2]string       // of the last two of them that were new
+	recent   []berth         // of the last of them that were new, oldest first
 	quiet    int             // offers since the last
 }
 
@@ -68,11 +72,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		}
 		f.steady = !m.Reclaimable && req.GetLendable() > 0
 		r.sched.SetSupply(key, m, int(req.GetLendable()))
-		if host := f.likelyHost(); host != "" {
-			m.Place = place(at.name, host, "")
-		}
+		m.Place = place(at.name, "", "")
 		if !r.storesFull && !at.draining {
-			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
+			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
 			r.repack(site.GetRegion())
 		}
 		return resp
@@ -82,23 +84,33 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 // noteHosts carries on from the factory's last offer.
 func (f *factory) noteHosts(s *site, name string) {
 	last := cmp.Or(s.factories[name], &factory{})
-	f.known, f.hosts, f.quiet = map[string]bool{}, last.hosts, last.quiet+1
+	f.known, f.recent, f.quiet = map[string]bool{}, last.recent, last.quiet+1
 	for _, p := range s.pilots {
 		if madeBy(name, p.name) && p.request != nil {
 			f.known[p.name] = true
 			if !last.known[p.name] {
-				f.hosts, f.quiet = [2]string{f.hosts[1], p.request.GetMachine().GetHost()}, 0
+				newest := berth{p.request.GetMachine().GetHost(), p.request.GetUser()}
+				f.recent, f.quiet = append(f.recent[max(len(f.recent)-recentPilots+1, 0):], newest), 0
 			}
 		}
 	}
 }
 
-// likelyHost is where the factory's next pilot is expected to start, or "".
-func (f *factory) likelyHost() string {
-	if f.hosts[0] != f.hosts[1] || f.quiet >= hostCycles {
-		return ""
+// likely returns what the factory's next pilot may be like, if that is known. m is what it offers.
+func (f *factory) likely(site string, m schedule.Machine) (machines []schedule.Machine) {
+	n := len(f.recent) - 1
+	if n < 1 || !slices.Contains(f.recent[:n], f.recent[n]) || f.quiet >= hostCycles {
+		return nil
 	}
-	return f.hosts[0]
+	for i, b := range f.recent {
+		if !slices.Contains(f.recent[:i], b) {
+			next := m
+			next.Place, next.User = place(site, b.host, ""), cmp.Or(m.User, b.user)
+			next.OneUser = next.User != ""
+			machines = append(machines, next)
+		}
+	}
+	return machines
 }
 
 // steadyLenders names the sites whose factories offer machines that are never reclaimed.

@@ -38,8 +38,8 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 
 // Wanted returns how many of a factory's potential pilots, like m and with life seconds to live, would find
 // work now. Idle pilots have taken what fits them already. A job that several factories could run is shared among them.
-// m has a host if that is where they are likely to start.
-func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
+// If it is known where they may start and whom they would serve there, likely says so in place of m.
+func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Machine) int {
 	l, ok := s.supplies[factory]
 	if !ok {
 		return 0
@@ -48,14 +48,20 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	}
 	s.stager.Greet(s.place)
 	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
-	next := &state.Pilot{Machine: m}
+	next := []state.Pilot{{Machine: m}}
+	if len(likely) > 0 {
+		next = make([]state.Pilot, len(likely))
+		for i := range likely {
+			next[i].Machine = likely[i]
+		}
+	}
 	var pilots float64
 	counted := map[*state.User]int{}
 	for _, j := range s.state.Window {
 		if j.Spots[l.shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.shape) {
 			continue
 		}
-		if m.OneUser && m.User != j.Task.Owner.Name || s.state.Avoids(j, next) {
+		if !s.anyTakes(next, j) {
 			continue
 		}
 		if u := j.Task.Owner; s.state.Config.MaxRunning > 0 {
@@ -77,6 +83,16 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 		}
 	}
 	return int(math.Ceil(pilots - 1e-6))
+}
+
+// anyTakes reports whether one of some pilots serves j's owner, and is not avoided by j.
+func (s *Scheduler) anyTakes(pilots []state.Pilot, j *state.Job) bool {
+	for i := range pilots {
+		if p := &pilots[i]; (!p.Machine.OneUser || p.Machine.User == j.Task.Owner.Name) && !s.state.Avoids(j, p) {
+			return true
+		}
+	}
+	return false
 }
 
 // slotsFor is how many slots are worth starting for j: one, or if it is divisible, one for each ten leases of it.

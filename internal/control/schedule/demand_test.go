@@ -39,3 +39,26 @@ func TestNoPilotIsWantedOnAHostThatItsJobAvoids(t *testing.T) {
 		}
 	})
 }
+
+func TestAPilotIsWantedOnlyIfOneOfTheLikelyOnesWouldTakeTheJob(t *testing.T) {
+	g := newRig(t, Config{})
+	m := Machine{Region: "a", Cores: 1}
+	g.SetSupply("f", m, 10)
+	busy := g.join(Machine{Region: "a", Cores: 1})
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
+	a, b, c := Place{Host: "s/a"}, Place{Host: "s/b"}, Place{Host: "s/c"}
+	g.submit(Task{User: "u"}, Job{Avoid: []Place{a, b}})
+	for name, k := range map[string]struct {
+		likely []Machine
+		want   int
+	}{
+		"it failed on both":      {[]Machine{{Place: a}, {Place: b}}, 0},
+		"one is new":             {[]Machine{{Place: a}, {Place: c}}, 1},
+		"that serves only other": {[]Machine{{Place: a}, {Place: c, OneUser: true, User: "other"}}, 0},
+		"that serves its owner":  {[]Machine{{Place: c, OneUser: true, User: "u"}}, 1},
+	} {
+		if got := g.Wanted("f", m, state.Never, k.likely...); got != k.want {
+			t.Errorf("%s: wanted %d pilots", name, got)
+		}
+	}
+}
