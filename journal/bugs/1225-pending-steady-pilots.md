@@ -6,4 +6,6 @@
 **Fix.** It counts until the job has waited as long as it would run, and at least 60 leases.
 **Test.** `TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun`.
 **Cost.** Behind a slower batch queue than that, the job risks a reclaim.
-**Open.** The wait is bounded, not gone, and starts again with a new leader or a new attempt. `tess why` now names the site (`TestWhyNamesTheFactoryThatALongJobWaitsFor`); `tess grid` does not. A shorter wait was not built: a queue that never moves looks like one that takes half an hour, and behind that a long job must stay off reclaimable machines.
+**Later.** `tess why` and `tess grid` name the factory's site, where the latter blamed the inputs (`TestWhyNamesTheFactoryThatALongJobWaitsFor`).
+**Open.** The wait is bounded, not gone, and starts again with a new leader or a new attempt. Until its first pilot starts, a queue that never moves looks like one that takes half an hour, so any shorter wait also puts long jobs on reclaimable machines behind ordinary batch queues. That is the worse bug (801), so it was not built.
+Nor was running the job on the idle machine meanwhile, and moving it when a steady pilot comes. It would never end later, but P6 would have to allow it, and the log would have to mark such attempts for the next leader.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/tess/api"
@@ -137,6 +138,8 @@ func (r *reconciler) stuck() string {
 		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading)
 	case !working:
 		return "jobs are queued, and no pilot takes work"
+	case len(r.attempts) == 0 && len(r.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():
+		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.steadyLenders(), ", "))
 	case len(r.attempts) > 0 || r.sched.Runnable():
 		return "jobs wait for their inputs; check the origins, caches and links"
 	}

@@ -115,6 +115,13 @@ func (s *Scheduler) Runnable() bool {
 	return len(s.state.Feeds) > 0 || slices.ContainsFunc(s.state.Window, func(j *state.Job) bool { return len(j.Feed.Class.Shapes) > 0 })
 }
 
+// AwaitsSteadyPilots reports whether a job is kept to machines that are never reclaimed, and none of its kind has come.
+func (s *Scheduler) AwaitsSteadyPilots() bool {
+	return slices.ContainsFunc(s.state.Window, func(j *state.Job) bool {
+		return j.Confined() && !slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool { return sh.Site == nil && sh.Pilots > 0 })
+	})
+}
+
 // Unavailable takes word that no origin can supply a file, and returns the jobs in the window that read it.
 func (s *Scheduler) Unavailable(file uint64) (jobs []JobID) {
 	if f := s.state.Files[file]; f != nil {

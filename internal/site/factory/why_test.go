@@ -18,4 +18,8 @@ func TestWhyNamesTheFactoryThatALongJobWaitsFor(t *testing.T) {
 		task := s.Run("submit", "--estimate", "2h", "--", "true")
 		return strings.Contains(s.Run("why", task+".0"), "a factory at r0-s0")
 	})
+	s.Eventually("the grid's problem to name it too", func() bool {
+		s.Run("submit", "--estimate", "2h", "--", "true")
+		return strings.Contains(s.Run("grid"), "wait for a factory at r0-s0")
+	})
 }
