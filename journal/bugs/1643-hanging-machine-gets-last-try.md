@@ -7,6 +7,7 @@
 **Cause.** A place where a job ran out of time ranks above one where it failed (1441). No ranking can be right: after a time-out here and a failure there, either machine may be the bad one, and one try is left.
 
 **Fix.** The job may have both. A last try that runs out of time with no new step finished is passed on, once for each step, if the program has failed on another machine. It confirms a bad step only if its machine has finished none of the job's. And of two places where a job ran out of time, it goes back to the one where it had less.
+The leader rewrites the report before it logs it, and only once every member is past 0.5, so no logged command changes its effect.
 
 **Test.** `dispatch.TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry`, `TestAJobThatRanOutOfTimeTwiceGoesBackToWhereItHadLess`, `queue.TestALastTryIsSparedOnlyIfItsMachineMayHaveHung`, `TestASparedTryConfirmsAStepOnlyIfItsMachineHasFinishedNone`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestAJobDoesNotWaitForIdleSteadyCoresThatItCannotUse`.
 
-**Cost.** A look at each kind of idle pilot when such a job is reviewed; not measured.
+**Cost.** A look at each kind of idle pilot when such a job is reviewed; not measured. One recorded night, `rare-shape` with divisible jobs, went from 1.12 to 1.13 times its bound.

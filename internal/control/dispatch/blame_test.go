@@ -26,27 +26,42 @@ func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T)
 	}
 }
 
-func TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry(t *testing.T) {
-	g := start(t, nil)
-	task, sound, hanging := g.submit(1), g.pilot("sound"), g.pilot("hanging")
-	end := func(p *pilot, b *api.Binding, outcome api.Outcome) {
-		report := &api.Report{Id: b.GetId(), Outcome: outcome}
-		p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
-	}
-	first := sound.take()
+func (p *pilot) endWith(b *api.Binding, outcome api.Outcome) {
+	report := &api.Report{Id: b.GetId(), Outcome: outcome}
+	p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+}
+
+// failThenHang has a job fail on one pilot, and run out of time twice on another.
+func (g *grid) failThenHang() (task uint64, sound *pilot) {
+	task, sound = g.submit(1), g.pilot("sound")
+	first, hanging := sound.take(), g.pilot("hanging")
 	g.eventually("both pilots are heard", func() bool {
 		sound.sync(holding(first))
 		hanging.sync(nil)
-		return g.Enrolled(t.Context()) == 2
+		return g.Enrolled(g.t.Context()) == 2
 	})
-	end(sound, first, api.Outcome_OUTCOME_FAILED)
-	end(hanging, hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
-	end(hanging, hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
+	sound.endWith(first, api.Outcome_OUTCOME_FAILED)
+	hanging.endWith(hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
+	hanging.endWith(hanging.take(), api.Outcome_OUTCOME_OUT_OF_TIME)
+	return task, sound
+}
+
+func TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry(t *testing.T) {
+	g := start(t, nil)
+	task, sound := g.failThenHang()
 	if j := g.job(task); j.State == queue.Failed {
 		t.Fatal(j.Reason)
 	}
-	end(sound, sound.take(), api.Outcome_OUTCOME_FAILED)
+	sound.endWith(sound.take(), api.Outcome_OUTCOME_FAILED)
 	if j := g.job(task); j.State != queue.Failed {
 		t.Errorf("after its last try it is %s", j.State)
+	}
+}
+
+func TestNoLastTryIsSparedUntilEveryMemberKnowsOfThat(t *testing.T) {
+	g := start(t, nil)
+	g.oldMember.Store(true)
+	if task, _ := g.failThenHang(); g.job(task).State != queue.Failed {
+		t.Errorf("it is %s", g.job(task).State)
 	}
 }

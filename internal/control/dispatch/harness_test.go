@@ -37,6 +37,7 @@ type grid struct {
 	depose      func()
 	storesFull  atomic.Bool
 	storesDown  atomic.Bool
+	oldMember   atomic.Bool            // one matchmaker is still of release 0.5
 	beforeApply atomic.Pointer[func()] // of each command to the queue
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
 	copies      atomic.Int32           // the receipts.Verdict on every output
@@ -53,7 +54,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	q := queue.New()
 	g := &grid{Grid: nodetest.New(t, settings), t: t}
 	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: hooked{q, g}, catalog.Tag: catalog.New()})
-	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState {
+	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: g.known, Nodes: func() []*api.NodeState {
 		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load(), FreeBytes: 1 << 30}}
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
@@ -71,6 +72,8 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	g.Settle(g.relay)
 	return g
 }
+
+func (g *grid) known(feature uint32) bool { return feature < queue.Safeguards || !g.oldMember.Load() }
 
 // hooked is a queue that a test can slow down.
 type hooked struct {
