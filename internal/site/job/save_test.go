@@ -1,6 +1,7 @@
 package job
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -147,4 +148,26 @@ func TestASlowStartCostsNoTryAndNoRestart(t *testing.T) {
 func TestAnEarlySignalThatFindsNothingToSaveCostsNoTry(t *testing.T) {
 	b := saving(`trap 'exit 85' TERM; sleep 0.5 & wait; echo whole > out`, 0.3)
 	newMachine(t).run(b).gives(map[string]string{"out": "whole\n"})
+}
+
+func TestEveryStartOfASavingProgramFindsAllItsFoldersEmpty(t *testing.T) {
+	m := newMachine(t)
+	folders := `"$TMPDIR" "$HOME"`
+	if m.runner.cfg.Sandboxes.Isolation() == nil {
+		folders += " /tmp /var/tmp /dev/shm"
+	}
+	// Its first run saves, its second is dropped, and its third ends.
+	b := saving(`for d in `+folders+`; do cat "$d/left" 2>/dev/null; echo "$d" >"$d/left"; done
+[ -e ckpt/n ] || { echo >ckpt/n; exit 85; }
+[ ! -e ../in/dropped ] || { echo >out; exit; }
+trap 'echo cue >&2; exit 0' TERM; sleep 600 & wait`, 2)
+	var a *Attempt
+	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+		return len(p), os.WriteFile(a.box.Inputs()+"/dropped", nil, 0o644)
+	})})
+	defer a.Close()
+	report, _ := a.Run(t.Context())
+	if left := a.stdout.piece(0).GetData(); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || len(left) > 0 {
+		t.Errorf("it found files in %q, and ended with %v", left, report)
+	}
 }

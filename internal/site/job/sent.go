@@ -255,13 +255,13 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 }
 
 // putSent empties the sandbox, and puts in what was sent.
-func (a *Attempt) putSent(empty func() error) (err error) {
+func (a *Attempt) putSent() (err error) {
 	var own *workingCopy
 	if a.sent.fromTree() {
 		own, _ = a.runner.software.takeOut(a.box, a.b.GetUser(), a.sent) // what it lacks is copied again
 	}
 	a.sent = nil
-	if err := empty(); err != nil || a.bundle == nil {
+	if err := a.box.Clear(); err != nil || a.bundle == nil {
 		if own != nil {
 			return errors.Join(err, sandbox.RemoveAll(own.dir))
 		}

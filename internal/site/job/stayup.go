@@ -74,7 +74,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 		if args, err = fill(a.plan.words, a.plan.placeholders(known...)); err != nil {
 			return err
 		}
-		if err := a.populate(a.box.Clear, nil); err != nil {
+		if err := a.populate(nil); err != nil {
 			return err
 		}
 	}

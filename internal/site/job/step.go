@@ -50,7 +50,7 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.
 func (a *Attempt) runOnce(ctx context.Context, args []string, result string) error {
-	if err := a.populate(a.box.Clear, nil); err != nil {
+	if err := a.populate(nil); err != nil {
 		return err
 	}
 	if result != "" {
@@ -72,14 +72,14 @@ func (a *Attempt) saveEvery() time.Duration {
 	return defaultSaveEvery
 }
 
-// runSaving runs a program that saves its own state. Every start is from a clean
-// directory and the last save, so it behaves alike whether or not it has moved.
+// runSaving runs a program that saves its own state. Every start is from an empty
+// sandbox and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
 	var wasted time.Duration // by the runs since the last save
 	slowToStart, lost := false, 0
-	for unsaved, interval, empty := 0, every, a.box.Clear; ; empty = a.box.ClearWork {
-		if err := a.populate(empty, a.state); err != nil {
+	for unsaved, interval := 0, every; ; {
+		if err := a.populate(a.state); err != nil {
 			return err
 		}
 		end, err := a.run(ctx, args, cmp.Or(a.shortened, interval))
@@ -164,8 +164,8 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 }
 
 // populate empties the sandbox, and puts in what was sent and the given state.
-func (a *Attempt) populate(empty func() error, state []file) error {
-	if err := a.putSent(empty); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
+func (a *Attempt) populate(state []file) error {
+	if err := a.putSent(); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
 	}
 	work, err := openWork(a.box)

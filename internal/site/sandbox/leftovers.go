@@ -27,7 +27,10 @@ func ipcObjects(kind, column string) (values []int64) {
 	return values
 }
 
-// removeIPC removes the System V objects of an isolated sandbox, which outlive their processes.
+// queuesDir lists an isolated sandbox's POSIX message queues.
+const queuesDir = "/dev/mqueue"
+
+// removeIPC removes the System V objects and message queues of an isolated sandbox, which outlive their processes.
 func removeIPC() {
 	for _, id := range ipcObjects("shm", "shmid") {
 		_, _ = unix.SysvShmCtl(int(id), unix.IPC_RMID, nil) // the supervisor may remove any
@@ -37,6 +40,10 @@ func removeIPC() {
 	}
 	for _, id := range ipcObjects("msg", "msqid") {
 		_, _, _ = unix.Syscall(unix.SYS_MSGCTL, uintptr(id), unix.IPC_RMID, 0)
+	}
+	queues, _ := os.ReadDir(queuesDir) // some kernels have none
+	for _, queue := range queues {
+		_ = os.Remove(filepath.Join(queuesDir, queue.Name()))
 	}
 }
 

@@ -133,6 +133,17 @@ func TestSystemVObjectsEndWithTheirProgram(t *testing.T) {
 	}
 }
 
+func TestMessageQueuesEndWithTheirProgram(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	create := python(t, `assert c.mq_open(b"/q", 0o302, 0o600, None) >= 0`, io.Discard) // O_CREAT and O_EXCL
+	if patiently(t, c, create).ExitCode != 0 {
+		t.Skip("needs POSIX message queues")
+	}
+	if patiently(t, c, create).ExitCode != 0 {
+		t.Error("the queue is still there")
+	}
+}
+
 func TestWhatAKilledSandboxLeftIsEnded(t *testing.T) {
 	dir := t.TempDir()
 	h := newHost(t, Config{Dir: dir, NoNamespaces: true})

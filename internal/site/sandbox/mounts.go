@@ -172,9 +172,13 @@ func enterRoot(root string, plan []mount) error {
 	if err := unix.Mount("devpts", root+"/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "newinstance,ptmxmode=0666,max=64"); err != nil {
 		return fmt.Errorf("mount /dev/pts: %w", err)
 	}
+	if err := os.MkdirAll(root+queuesDir, 0o755); err != nil {
+		return err
+	}
 	if err := restrict(root, plan); err != nil { // only now, since mount points had to be made
 		return err
 	}
+	_ = unix.Mount("mqueue", root+queuesDir, "mqueue", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "") // some kernels have none
 	if err := unix.Mount("", root, "", unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("mark the root: %w", err)
 	}
