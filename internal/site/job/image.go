@@ -184,7 +184,9 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 		image = a.box.Image()
 	}
 	args := []string{a.runner.cfg.Apptainer, "--silent", "exec", "--userns", "--no-eval", "--home", a.box.Home(), "--pwd", a.box.Inside(a.box.Work())}
-	for _, path := range a.binds(a.box.Shown()) {
+	// By itself Apptainer binds the temporary folders only if the image has them.
+	temporary := slices.DeleteFunc([]string{"/tmp", "/var/tmp"}, func(path string) bool { return missing(path) || !isVacant(a.imageRoot, path) })
+	for _, path := range append(temporary, a.binds(a.box.Shown())...) {
 		args = append(args, "--bind", path)
 	}
 	cmd.Env = append(slices.Clone(cmd.Env), a.imageEnv(cmd)...)

@@ -18,7 +18,8 @@ for tool in sh cat sleep ls; do
 	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
 done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16 TMPDIR=/scratch' > tree/.singularity.d/env/90-environment.sh
-apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .`
+apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .
+tar -C tree --exclude .singularity.d -cf bare.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {
 	apptainer, err := exec.LookPath("apptainer")
@@ -38,6 +39,13 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	})
 	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
 		t.Skip(err)
+	}
+	for _, name := range []string{"image.sif", "bare.tar"} {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		must(t, err)
+		b := shell(`for d in /tmp /var/tmp /dev/shm $TMPDIR; do echo $d >$d/x; cat $d/x; done`)
+		b.Image = m.input(name, string(data))
+		m.run(b).gives(map[string]string{"stdout": "/tmp\n/var/tmp\n/dev/shm\n/job/tmp\n", "stderr": ""})
 	}
 	for _, name := range []string{"image.sif", "image.tar"} {
 		data, err := os.ReadFile(filepath.Join(dir, name))
