@@ -146,7 +146,22 @@ type outcome struct {
 func (m *machine) run(b *api.Binding) outcome { return m.runWith(b, Options{}) }
 
 func (m *machine) runWith(b *api.Binding, opts Options) outcome {
-	a := m.runner.NewAttempt(b, opts)
+	return m.finish(m.runner.NewAttempt(b, opts))
+}
+
+// runHeard calls hear whenever the program writes to stderr, which is before it is started again.
+func (m *machine) runHeard(b *api.Binding, hear func(*sandbox.Sandbox) error) outcome {
+	var a *Attempt
+	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+		if err := hear(a.box); err != nil {
+			m.t.Error(err)
+		}
+		return len(p), nil
+	})})
+	return m.finish(a)
+}
+
+func (m *machine) finish(a *Attempt) outcome {
 	defer a.Close()
 	ctx, cancel := context.WithTimeout(m.t.Context(), time.Minute)
 	defer cancel()

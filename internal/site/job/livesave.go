@@ -94,13 +94,14 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		l.a.spool.drop([]file{state})
 		return false, statErr
 	}
-	if err := cmp.Or(err, l.record.check(true)); err != nil {
+	if err := cmp.Or(err, l.record.check(false)); err != nil {
 		return false, err
 	}
 	state.shape, l.doubted = shapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
 	l.a.box.Flush() // a resumed program will not print again what came before the rename
+	l.a.startProbation(false)
 	l.a.advance([]file{state}, position)
 	return true, nil
 }

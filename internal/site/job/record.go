@@ -38,18 +38,25 @@ func (r record) spoilt() error {
 	return cmp.Or(r.a.checkDisk(), errDiskFull)
 }
 
-// check must pass before any of the run's work is taken. A save that the program vouches for stands in spite of a signal.
-func (r record) check(saved bool) error {
+// check must pass before any of the run's work is taken. See signalSpoils for spared.
+func (r record) check(spared bool) error {
 	r.a.runner.disk.look(r.a.box, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	if err := cmp.Or(r.a.checkFiles(work), r.spoilt()); err != nil {
 		return err
 	}
-	if !saved && r.a.signalled() {
+	if r.a.signalSpoils(spared)() {
 		return errSignalled
 	}
 	return nil
+}
+
+// signalSpoils returns a function that reports whether the sandbox has had a signal from outside that counts. One does not:
+// a SIGTERM that comes with notice, if spared says that it met only one process, which saved as it would have on ours.
+func (a *Attempt) signalSpoils(spared bool) func() bool {
+	signalled, box := a.signalled, a.box
+	return func() bool { return signalled() && (!spared || !box.OnlyTerminated() || !a.opts.Notice.comesSoon()) }
 }
 
 // A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too.
@@ -59,9 +66,9 @@ type probation struct {
 	failed bool
 }
 
-// startProbation follows a run's end. It takes in those of the runs before.
-func (a *Attempt) startProbation() {
-	earlier, signalled, p := a.probation, a.signalled, &probation{over: make(chan struct{})}
+// startProbation follows a run's end or a live save. It takes in those before.
+func (a *Attempt) startProbation(spared bool) {
+	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{})}
 	a.probation = p
 	time.AfterFunc(sandbox.SignalSkew, func() {
 		p.failed = signalled() || earlier.wait() != nil

@@ -91,9 +91,9 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
 	a.saver, a.signalled = newSaver(t.Context(), a, abort), func() bool { return true }
-	a.startProbation()
+	a.startProbation(false)
 	a.signalled = func() bool { return false }
-	a.startProbation()
+	a.startProbation(false)
 	a.save()
 	<-a.saver.idle
 	if m.saved != nil || context.Cause(ctx) == nil {
@@ -101,16 +101,52 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	}
 }
 
-func TestASaveStandsWhenEveryProcessIsSignalled(t *testing.T) {
-	m, b := newMachine(t), saving(counter, 600)
-	given := make(chan struct{})
+func TestWhenEveryProcessIsSignalledOnlyALoneOnesSaveOnNoticeStands(t *testing.T) {
+	const save = `trap 'echo >ckpt/n; exit 85' TERM; `
+	const alone = `echo cue >&2; until [ -e go ]; do :; done; `
+	for name, c := range map[string]struct {
+		script         string
+		signal         syscall.Signal
+		notice, stands bool
+	}{
+		"alone":            {save + alone + `while :; do :; done`, syscall.SIGTERM, true, true},
+		"another signal":   {save + alone + `while :; do :; done`, syscall.SIGINT, true, false},
+		"no notice":        {alone + `echo >ckpt/n; exit 85`, syscall.SIGTERM, false, false},
+		"a child that ran": {save + `sleep 600 & ` + alone + `wait`, syscall.SIGTERM, true, false},
+		"a child it reaps": {save + `(` + alone + `); while :; do :; done`, syscall.SIGTERM, true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m, given := newMachine(t), make(chan struct{})
+			notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
+			o := m.runDisturbed(saving(c.script, 600), Options{Notice: notice}, func(a *Attempt) {
+				_ = syscall.Kill(supervisorOf(t, a.box), c.signal)
+				if c.notice {
+					close(given)
+				}
+			})
+			if c.notice {
+				o.ends(reclaimedOutcome, "reclaimed")
+			} else {
+				o.ends(machineAtFault, errSignalled.Error())
+			}
+			if kept := m.saved != nil; kept != c.stands {
+				t.Errorf("a save was kept: %v", kept)
+			}
+		})
+	}
+}
+
+func TestALiveSaveThatFollowsASignalIsNotKept(t *testing.T) {
+	m, given := newMachine(t), make(chan struct{})
 	notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
+	b := savingLive(`trap 'echo >new; echo cue >&2' USR1; while :; do sleep 0.01; done`)
 	m.runDisturbed(b, Options{Notice: notice}, func(a *Attempt) {
 		_ = syscall.Kill(supervisorOf(t, a.box), syscall.SIGTERM)
+		_ = os.Rename(a.box.Work()+"/new", a.box.Work()+"/ckpt/n") // it may have been killed
 		close(given)
-	}).ends(reclaimedOutcome, "reclaimed")
-	if m.saved == nil {
-		t.Error("nothing was saved")
+	})
+	if m.saved != nil {
+		t.Error("it was kept")
 	}
 }
 

@@ -120,14 +120,12 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 			end.cutShort = result.Signal
 		}
 	}
-	saved := saveAfter > 0 && end.ExitCode == exitSaved
-	if !saved {
-		a.startProbation()
-	}
+	spared := saveAfter > 0 && end.ExitCode == exitSaved && result.AloneSince(w.unsignalled.Add(-sandbox.SignalSkew))
+	a.startProbation(spared)
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
-	switch err := cmp.Or(err, record.check(saved)); {
+	switch err := cmp.Or(err, record.check(spared)); {
 	case err != nil:
 		return end, err
 	case result.OutOfMemory:

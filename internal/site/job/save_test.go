@@ -161,13 +161,6 @@ func TestEveryStartOfASavingProgramFindsAllItsFoldersEmpty(t *testing.T) {
 [ -e ckpt/n ] || { echo >ckpt/n; exit 85; }
 [ ! -e ../in/dropped ] || { echo >out; exit; }
 trap 'echo cue >&2; exit 0' TERM; sleep 600 & wait`, 2)
-	var a *Attempt
-	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
-		return len(p), os.WriteFile(a.box.Inputs()+"/dropped", nil, 0o644)
-	})})
-	defer a.Close()
-	report, _ := a.Run(t.Context())
-	if left := a.stdout.piece(0).GetData(); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || len(left) > 0 {
-		t.Errorf("it found files in %q, and ended with %v", left, report)
-	}
+	m.runHeard(b, func(box *sandbox.Sandbox) error { return os.WriteFile(box.Inputs()+"/dropped", nil, 0o644) }).
+		gives(map[string]string{"out": "\n", "stdout": ""})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // The pilot wakes at random, up to many intervals late. The program works whenever it may and is not stalled.
@@ -197,9 +199,13 @@ func TestALateMachineStopsProgramsEarlyUntilItHasBeenPromptForAWhile(t *testing.
 // A Go program looks ready before it is, so on a busy machine the signal may kill it several times over.
 func TestAFewSlowStartsDoNotLengthenTheInterval(t *testing.T) {
 	b := saving(`[ -e ckpt/n ] && exec cp ckpt/n out
-echo >> ~/starts; [ $(wc -l < ~/starts) -le 3 ] && { trap 'trap - TERM; kill $$' TERM; sleep 600 & wait; }
+[ -e ../in/3 ] || { echo >&2; trap 'trap - TERM; kill $$' TERM; sleep 600 & wait; }
 n=0; trap 'echo $n > ckpt/n; exit 85' TERM; while sleep 0.1; do n=$((n+1)); done`, 0.5)
-	o := newMachine(t, defaultStart).run(b)
+	starts := 0
+	o := newMachine(t, defaultStart).runHeard(b, func(box *sandbox.Sandbox) error {
+		starts++
+		return os.WriteFile(fmt.Sprint(box.Inputs(), "/", starts), nil, 0o644)
+	})
 	if ticks, err := strconv.Atoi(strings.TrimSpace(o.files["out"])); err != nil || ticks > 9 {
 		t.Errorf("it worked for %d tenths of a second before its first save (%v; %s)", ticks, err, o.GetReason())
 	}

@@ -84,8 +84,12 @@ func TestASentFileIsNoOutputAfterASaveEither(t *testing.T) {
 		b := saving(`n=$(cat run/n || echo 0); [ $n = 2 ] || { echo $((n+1)) >run/n; echo new >run/edited; exit 85; }`, 600)
 		b.Program.Checkpoint, b.Program.Outputs, b.Bundle = "run", []string{"run/*"}, sent
 		// An old inode is kept busy, so that the restored file cannot get it by luck.
-		b.Program.Command[2] = "ln run/trial $HOME/$(date +%N); " + b.GetProgram().GetCommand()[2]
-		m.run(b).gives(map[string]string{"run/n": "2\n", "run/edited": "new\n"})
+		b.Program.Command[2] = "echo >&2; " + b.GetProgram().GetCommand()[2]
+		m.runHeard(b, func(box *sandbox.Sandbox) error {
+			f, err := os.Open(box.Work() + "/run/trial")
+			t.Cleanup(func() { f.Close() })
+			return err
+		}).gives(map[string]string{"run/n": "2\n", "run/edited": "new\n"})
 	}
 }
 

@@ -24,6 +24,7 @@ type watch struct {
 	done     chan struct{} // closed when the run has ended
 
 	sentUntil   time.Time // what the supervisor was last told
+	unsignalled time.Time // when the sandbox had last had no signal from outside
 	nextMeasure time.Time
 	cpuBefore   time.Duration // used for earlier steps, by a program that stays up
 
@@ -38,7 +39,7 @@ type watch struct {
 }
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
-	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{})}
+	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{}), unsignalled: time.Now()}
 	w.pace = pace{interval: interval, at: a.position - a.startup, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
@@ -68,7 +69,9 @@ func (w *watch) loop(ctx context.Context) error {
 			return err
 		}
 		// After a signal only a save is of any use, and notice will have the program make one.
-		if w.a.signalled() && (w.interval == 0 || !w.a.opts.Notice.comesSoon()) {
+		if now := time.Now(); !w.a.signalled() {
+			w.unsignalled = now
+		} else if w.interval == 0 || !w.a.opts.Notice.comesSoon() {
 			return errSignalled
 		}
 		if err := w.steer(ctx); err != nil {

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
-	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
@@ -15,8 +13,7 @@ func (c *Sandbox) Usage() (cpu time.Duration, memory int64) {
 	const tick = time.Second / 100 // USER_HZ, on every architecture that tess runs on
 	pids := below(c.supervisor.Pid)
 	for _, pid := range pids {
-		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // a process that has gone is counted in its parent
-		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 14 {
+		if fields := statFields(pid); len(fields) > 14 { // a process that has gone is counted in its parent
 			for _, field := range fields[11:15] { // utime, stime, cutime and cstime
 				ticks, _ := strconv.ParseInt(string(field), 10, 64)
 				cpu += time.Duration(ticks) * tick

@@ -25,6 +25,7 @@ const alarmFD = supervisorFD + 1
 const (
 	signalAlarm byte = iota // it has had one of outsideSignals
 	diskAlarm               // the disk has filled
+	otherAlarm              // comes before the signalAlarm of any but SIGTERM
 )
 
 // raise fails only once the pilot is gone.
@@ -38,12 +39,15 @@ func outsideSignals() []syscall.Signal {
 
 // raiseAlarms is the supervisor's part. It catches the signals: programs would inherit one that is ignored.
 func raiseAlarms() {
-	caught := make(chan os.Signal, 1)
+	caught := make(chan os.Signal, 2*len(outsideSignals()))
 	for _, s := range outsideSignals() {
 		signal.Notify(caught, s)
 	}
 	go func() {
-		for range caught {
+		for s := range caught {
+			if s != unix.SIGTERM {
+				raise(otherAlarm)
+			}
 			raise(signalAlarm)
 		}
 	}()
@@ -54,7 +58,8 @@ type alarms struct {
 	mu      sync.Mutex
 	open    bool
 	fd, pid int
-	count   int // of signals
+	count   int  // of signals
+	other   bool // one of them was not SIGTERM
 	filled  int
 	lastRun time.Time
 }
@@ -76,6 +81,7 @@ func (a *alarms) drain() {
 		if n == 0 {
 			a.count++
 		}
+		a.other = a.other || n == 0 || bytes.IndexByte(buf[:max(n, 0)], otherAlarm) >= 0
 		a.count += bytes.Count(buf[:max(n, 0)], []byte{signalAlarm})
 		a.filled += bytes.Count(buf[:max(n, 0)], []byte{diskAlarm})
 		if n <= 0 && !errors.Is(err, unix.EINTR) {
@@ -85,17 +91,17 @@ func (a *alarms) drain() {
 }
 
 // pending reports whether a signal waits for a supervisor that has not had a core since. It needs a.mu.
-func (a *alarms) pending() bool {
+func (a *alarms) pending() (waits bool) {
 	if !a.open {
 		return false
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", a.pid)) // drain tells of its death
 	for _, s := range outsideSignals() {
 		if inMask(string(status), "ShdPnd", s) {
-			return true
+			waits, a.other = true, a.other || s != unix.SIGTERM
 		}
 	}
-	return false
+	return waits
 }
 
 // inMask reports whether a field of a process's status has the signal.
@@ -142,4 +148,11 @@ func (c *Sandbox) WatchSignals() (signalled func() bool) {
 		a.drain()
 		return pending || a.count > before
 	}
+}
+
+// OnlyTerminated reports whether SIGTERM is the only signal that WatchSignals has ever found.
+func (c *Sandbox) OnlyTerminated() bool {
+	c.alarms.mu.Lock()
+	defer c.alarms.mu.Unlock()
+	return !c.alarms.other
 }

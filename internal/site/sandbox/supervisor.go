@@ -186,10 +186,11 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
+	others := company{program: pid, faults: "0"}
 	for {
 		select {
 		case <-k.children:
-			if reapProgram(pid, result) {
+			if others.reapProgram(result) {
 				return true
 			}
 			if hold.stopped { // a batch system may have resumed every process
@@ -202,7 +203,7 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 				return false
 			}
 			if d.Signal != 0 {
-				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
+				if d.Signal == unix.SIGTERM && others.reapProgram(result) {
 					return true
 				}
 				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
@@ -211,6 +212,7 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 			}
 			hold.set(d.Until)
 		case <-look.C:
+			others.look(result)
 			used := k.inspect(run.Run, result)
 			if result.OutOfMemory || result.Breach != "" {
 				return false
@@ -316,6 +318,7 @@ func reap(program, flags int, result *Result) reaped {
 		result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
 	}
 	if pid != program {
+		result.Company = now()
 		return reapedOther
 	}
 	result.ExitCode = status.ExitStatus()
