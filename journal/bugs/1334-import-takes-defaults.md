@@ -6,7 +6,7 @@
 
 **Cause.** The import runs again in the job, and only its Python values can be replaced.
 
-**Fix.** The globals and variables that an import hands to C++, or to a package that the sent code uses, travel, and so does the digest of each file that those statements name. The job fails by name if it has others.
+**Fix.** The job gets a digest of each global, variable and file that an import hands to C++, or to a package that the sent code uses, and fails by name if it has others. Variables that go into C++ travel.
 
 **Still open.** The check reads the source. It misses a setting that goes through another object or `builtins`, a call whose name is not a setter's, and a file whose name is computed. Nothing records the import at home, which may precede `import tess`. `test_a_setting_that_reaches_a_package_through_an_object_is_noticed` is expected to fail.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The check of 1504 follows calls by their names, and compares every global that a declaring function reads.
 
-**Fix.** A constructor is known by its class's name, and `super().__init__` by the bases'. A global that a declaring function alone tests and adds to is the job's own.
+**Fix.** A constructor is known by its class's name, and `super().__init__` by the bases'. A global that a declaring function alone tests, to decide whether to declare, and adds to is the job's own.
 
 **Test.** `test_a_constructor_that_declares_nothing_may_get_a_changed_setting`, `test_a_helper_notes_what_its_own_process_has_declared`.
 

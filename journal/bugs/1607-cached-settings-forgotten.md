@@ -6,8 +6,10 @@
 
 **Cause.** A job's cache started empty.
 
-**Fix.** The garbage collector shows what a cache holds. The objects that can change and be pickled travel. The job still makes each first call, which may declare C++, and then answers with the caller's object. That replaces the special case for a cached `__new__`.
+**Fix.** A cached `__new__` is called again, so that the job's cache learns of the object. If it takes arguments and the class has no `__getnewargs__`, the object is refused.
 
-**Test.** `test_a_change_to_what_a_cache_holds_is_noticed`, `test_a_cache_has_the_callers_objects_and_still_makes_its_first_calls`, `test_a_cached_constructor_knows_the_objects_that_were_sent`.
+**Still open.** Every other cache is empty in the job, as in 0.5.0. Sending the entries was tried and taken out: it gave a wrong result (1801) and uploaded private data (1806). Nothing tells an entry that the caller changed from one that rightly differs in a job. `test_a_change_to_what_a_cache_holds_is_noticed` is expected to fail.
 
-**Cost.** Cached tables are uploaded, as global ones are. Numbers, texts and objects of compiled code, which may be one process's handles, are computed anew.
+**Test.** `test_a_cached_constructor_knows_the_objects_that_were_sent`, `test_objects_of_a_cached_constructor_that_a_job_cannot_know_are_refused`.
+
+**Cost.** That refusal also meets a function that never calls the constructor.

@@ -7,6 +7,8 @@ import sys
 
 import pytest
 
+from tess import lacking, results
+
 FILES = {
     "cuts.py": """\
 import dataclasses, enum, functools, logging, pathlib, threading
@@ -245,11 +247,10 @@ CASES = {
     "classes and sets": "import enum\nclass A: pass\nclass E(enum.Enum):\n    X = 1\nNAMES = SAME = set('abcdefgh')\n"
     "fn = lambda: (A.__name__, E.X, sorted(NAMES), NAMES is SAME)",
 }
-SEND = "\nimport sys\nfrom tess import sending\nopen('../sent', 'wb').write(sending.dumps(fn)[0])\n"
-RUN = (
-    "from tess import files, receiving\ngot = receiving.loads(open('sent', 'rb').read())[0]()\n"
-    "files.check()\nprint(got)"
-)
+SEND = "\nimport sys\nfrom tess import sending\nopen('../sent', 'wb').write(sending.dumps(fn, [], True)[0])\n"
+UNKEYED = SEND.replace("True", "False")
+RUN = "from tess import receiving\nprint(receiving.loads(open('sent', 'rb').read())[0]())"
+NOTE = "\nfrom tess import results, view\nopen('%s', 'wb').write(results.dumps(None, view.notes.lacks()))"
 
 
 def python(folder, script, **env):
@@ -350,16 +351,29 @@ def test_an_import_leaves_the_job_in_its_folder(tmp_path):
 
 
 def with_files(folder, script, files, sent, shared=False, send=SEND):
-    """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`."""
+    """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`.
+
+    If result() would refuse what the job gave, the reason takes its place.
+    """
     for place, names in (("home", files), ("job", sent)):
         for name in names:
             (folder / place / name).parent.mkdir(parents=True, exist_ok=True)
             (folder / place / name).write_text(files[name])
+    send = send.replace("[]", repr(sorted({name.partition("/")[0] for name in sent})))
     expected = python(folder / "home", script + send.replace("../sent", f"{folder}/job/sent") + "print(fn())")
     assert "Error" not in expected
     if not shared:
-        shutil.rmtree(folder / "home")
-    return expected, python(folder / "job", "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN)
+        (folder / "home").rename(folder / "hidden")
+    result = folder / "result"
+    got = python(folder / "job", "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN + NOTE % result)
+    if not shared:
+        shutil.rmtree(folder / "home", ignore_errors=True)  # the job may have written there
+        (folder / "hidden").rename(folder / "home")
+    if not result.exists():
+        return expected, got
+    (reader := results.Reader(result.read_bytes(), {})).load()
+    result.unlink()
+    return expected, lacking.complaint(reader.lacks()) or got
 
 
 LATE = "import {0}\ndef fn():\n    import {0}\n    return {0}.fn()"
@@ -372,7 +386,8 @@ BY_FOLDER = {
 
 
 def test_paths_follow_a_module_that_was_sent(tmp_path):
-    expected = at_home(tmp_path, "from tables import fn" + SEND + "print(fn())")
+    send = SEND.replace("[]", repr(list(TABLES)))
+    expected = at_home(tmp_path, "from tables import fn" + send + "print(fn())")
     for name in ("tables.py", "gain.txt"):
         (tmp_path / name).write_text(FILES[name])
     assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
@@ -382,9 +397,8 @@ def test_paths_follow_a_file_that_was_sent(tmp_path):
     module = (
         "import os\nTABLE = os.path.abspath('gain.txt')\nCODE = f'#include <{TABLE}>'\nDeclare = len\nDeclare(CODE)\n"
     )
-    at_home(
-        tmp_path, f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()" + SEND
-    )
+    script = f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()"
+    at_home(tmp_path, script + SEND.replace("[]", "['gain.txt']"))
     (tmp_path / "gain.txt").write_text("7")
     assert python(tmp_path, RUN) == "7\n"
 

@@ -4,11 +4,10 @@ import subprocess
 import sys
 
 import pytest
-from test_sending import SEND, python, with_files
+from test_sending import SEND, UNKEYED, python, with_files
 
 import tess
 
-UNKEYED = SEND.replace("dumps(fn)", "dumps(fn, repeatable=False)")
 HERE = "import os\nHERE = os.path.dirname(os.path.abspath(__file__))\n"
 YEAR = """\
 import functools
@@ -36,7 +35,7 @@ def test_a_pattern_that_a_module_made_after_its_import_is_noticed(tmp_path):
     module = HERE + "import glob\ndef fn(): return len(glob.glob(PATTERN))\n"
     script = "import mine\nmine.PATTERN = mine.HERE + '/*.txt'\ndef fn(): import mine; return mine.fn()"
     assert "the job cannot see" in both(tmp_path, module, script)[1]
-    assert both(tmp_path, module, script, send=UNKEYED) == ("1\n", "1\n")
+    assert with_files(tmp_path, script.replace("/*", "/sf/*"), {"mine.py": module} | DATA, DATA) == ("2\n", "2\n")
 
 
 def test_a_sent_files_path_may_be_a_key(tmp_path):
@@ -75,6 +74,7 @@ def test_an_unseeded_generator_that_jumped_does_not_make_jobs_alike(tmp_path):
     assert "does not show whether a PCG64 that jumped" in both(tmp_path, module)[1]
 
 
+@pytest.mark.xfail(reason="what a cache holds may be private or true of one process only, so it is not sent")
 def test_a_change_to_what_a_cache_holds_is_noticed(tmp_path):
     module = "import functools\n@functools.cache\ndef config(): return {'pt': 10}\ndef fn(): return config()['pt']\n"
     expected, got = both(tmp_path, module, "import mine\nmine.config()['pt'] = 50\nfn = mine.fn")
@@ -132,7 +132,7 @@ def test_the_callers_folder_reads_as_at_home(tmp_path, use):
 @pytest.mark.parametrize(
     "use", ["open(SF + '/b.txt')", "os.path.exists(SF + '/b.txt')", "subprocess.getoutput(f'cat {SF}/b.txt')"]
 )
-def test_a_file_that_was_not_sent_fails_the_job_though_the_error_is_caught(tmp_path, use, send):
+def test_a_file_that_was_not_sent_is_noticed_though_the_error_is_caught(tmp_path, use, send):
     script = f"{HOLDS}def fn():\n    try: return bool({use})\n    except Exception: return None"
     got = with_files(tmp_path, script, DATA, ["sf/a.txt"], send=send)[1]
     assert f"the job cannot see {tmp_path}/home/sf/b.txt" in got
@@ -163,15 +163,6 @@ def test_a_set_has_the_callers_order(tmp_path):
         "A = set('abcdefgh')\ndef fn():\n    A.discard('c')\n    return A, list(A), [x for x in {'i', 'j', 'k', 'l'}]"
     )
     expected, got = with_files(tmp_path, script, {"a": ""}, ["a"], send=UNKEYED)
-    assert got == expected
-
-
-@pytest.mark.parametrize("cache", ["cache", "lru_cache", "lru_cache(typed=True)"])
-def test_a_cache_has_the_callers_objects_and_still_makes_its_first_calls(tmp_path, cache):
-    module = f"import functools, os\n@functools.{cache}\ndef get(n=0): os.environ['MADE'] = '1'; return [n]\n"
-    script = "import mine, os\nfrom mine import get\nget(1).append(2), get(n=3).append(4), get().append(5)\n"
-    script += "fn = lambda: (get(1), get(n=3), get(), get(3), os.environ['MADE'], get.cache_clear(), get(1))"
-    expected, got = both(tmp_path, module, script)
     assert got == expected
 
 
@@ -262,3 +253,21 @@ def test_a_setting_that_reaches_a_package_through_an_object_is_noticed(tmp_path)
 def test_a_set_that_the_function_makes_has_the_callers_order(tmp_path):
     expected, got = with_files(tmp_path, "fn = lambda: list(set('abcdefghijklmnop'))", {"a": ""}, ["a"], send=UNKEYED)
     assert got == expected
+
+
+@pytest.mark.xfail(reason="numpy records such a seed just as it records the system's")
+def test_a_long_seed_that_is_computed_is_not_taken_for_none(tmp_path):
+    module = "import numpy as np\nRNG = np.random.default_rng(int('9' * 38))\ndef fn(): return RNG.random()"
+    expected, got = both(tmp_path, module)
+    assert got == expected or "Error" in got
+
+
+@pytest.mark.xfail(reason="a hook that no sent code names may hold a password, so what it reads is not sent")
+def test_a_filter_has_a_computed_setting_though_no_code_names_it(tmp_path):
+    module = """\
+import logging, os
+LEVEL = len(os.sep) * 20 + 20
+logging.getLogger("q").addFilter(lambda record: record.levelno >= LEVEL)
+def fn(): return logging.getLogger("q").warning("x")
+"""
+    assert both(tmp_path, module) == ("None\n",) * 2

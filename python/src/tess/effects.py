@@ -8,8 +8,11 @@ from collections.abc import Iterable, Iterator
 
 _SETTING = "<setting>"  # takes the place of a package's name in a statement that changes the package
 _COMPILERS = {_SETTING, "Declare", "ProcessLine", "ProcessLineSync", "ProcessLineFast", "LoadText", "cppdef", "cppexec"}
+_ROOT = {"ROOT", "cppyy"}
 # What is handed to these belongs to one process, and a job has its own.
 _PER_PROCESS = {"atexit", "builtins", "logging", "os", "random", "sys", "warnings"}
+# Nor do the settings with these in their names change what is computed.
+_IDLE_SETTINGS = "random|thread|implicitmt|setbatch|gstyle|errorignorelevel|printoptions"
 _PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
@@ -115,21 +118,29 @@ def _packages(tree: ast.Module) -> dict[str, str]:
 def _is_setting(package: str, statement: ast.AST, functions: set[str]) -> bool:
     """Tell whether a statement that changes a package gives it a value that may change what it computes."""
     words = _words(statement)
-    if package in _PER_PROCESS or words & _COMPILERS or re.search("random|thread|implicitmt", " ".join(words).lower()):
+    if package in _PER_PROCESS or words & _COMPILERS or re.search(_IDLE_SETTINGS, " ".join(words).lower()):
         return False
     nodes = list(ast.walk(statement))
     called = {word for node in nodes if isinstance(node, ast.Call) for word in _words(node.func)}
     if words & functions - called or any(isinstance(node, ast.Lambda) for node in nodes):
         return False  # code, which reads the caller's globals when it runs
-    if isinstance(statement, ast.Expr) and package not in ("ROOT", "cppyy"):  # most such calls fill or check an array
+    if isinstance(statement, ast.Expr) and package not in _ROOT:  # most such calls fill or check an array
         return any(word.lower().startswith(("set", "update", "use", "config")) for word in called)
     return True
 
 
-def _ledgers(tree: ast.Module, function: _Function) -> set[str]:
+def _guards(test: ast.If, compilers: set[str]) -> bool:
+    """Tell an if that decides whether something is declared."""
+    last = test.body[-1]
+    leaves = isinstance(last, ast.Return) and (not last.value or not _words(last).isdisjoint(_ROOT))
+    return leaves or not _words(test).isdisjoint(compilers)
+
+
+def _ledgers(tree: ast.Module, function: _Function, compilers: set[str]) -> set[str]:
     """Return the globals that one function alone has, and only tests and adds to, as a set of what it has declared."""
     nodes = list(ast.walk(function))
-    tested = [n for node in nodes if isinstance(node, ast.If) for n in ast.walk(node.test) if isinstance(n, ast.Name)]
+    guards = [node for node in nodes if isinstance(node, ast.If) and _guards(node, compilers)]
+    tested = [n for node in guards for n in ast.walk(node.test) if isinstance(n, ast.Name)]
     changed = [name for node in nodes for name in _changed(node)]
     flags = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
     changed += [n for n in nodes if isinstance(n, ast.Name) and n.id in flags and isinstance(n.ctx, ast.Store)]
@@ -139,6 +150,14 @@ def _ledgers(tree: ast.Module, function: _Function) -> set[str]:
     return {name for name in made & {n.id for n in tested} & {n.id for n in changed} if uses[name] == 1}
 
 
+def _callers(words: set[str], calls: list[tuple[str, set[str]]]) -> set[str]:
+    """Return the words, and the names that lead to them."""
+    found = set(words)
+    while more := {name for name, called in calls if called & found} - found:
+        found |= more
+    return found
+
+
 class Effects:
     """What the sources of the modules that a job imports hand to C++ and to packages, and put in the environment."""
 
@@ -146,27 +165,30 @@ class Effects:
         """`used` has the packages that sent code uses. What an import hands to another cannot matter."""
         self._trees = {name: ast.parse(text) for name, text in texts.items()}
         self._functions = [(module, *named) for module, tree in self._trees.items() for named in _functions(tree)]
-        self.hooks: set[tuple[str, str]] = set()
-        """The functions and classes that imports hand to those packages, and the globals of such lambdas."""
+        self._hooks: set[tuple[str, str, str]] = set()
         self._forget_installed_functions()
+        used = (used | _ROOT if used & _ROOT else used) - {name.partition(".")[0] for name in texts}
         for module, tree in self._trees.items():
             _name_bases(tree)
-            self._mark_changes(module, (used | {"ROOT", "cppyy"}) - {name.partition(".")[0] for name in texts})
-        self._compilers = set(_COMPILERS)
+            self._mark_changes(module, used)
         calls = [(name, _words(node)) for _, name, node in self._functions]
         calls += [(n.name, _words(base)) for n in self._classes for base in n.bases]
         self._aliases = list(_aliases(self._nodes()))
         calls += [(alias, {word}) for alias, word in self._aliases]
-        while more := {name for name, words in calls if words & self._compilers} - self._compilers:
-            self._compilers |= more
-        self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
+        self._compilers, self._declarers = _callers(_COMPILERS, calls), _callers(_COMPILERS - {_SETTING}, calls)
         self.ledgers = {
             (module, ledger)
             for module, name, node in self._functions
-            if name in self._compilers
-            for ledger in _ledgers(self._trees[module], node)
+            if name in self._declarers
+            for ledger in _ledgers(self._trees[module], node, self._declarers)
         }
         """The globals in which a function notes what it has declared. They are true of one process only."""
+        self._forget_idle_arguments()
+        self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
+
+    def hooks(self, attributes: set[str]) -> set[tuple[str, str]]:
+        """Return the own functions, and the lambdas' globals, that imports put in those attributes of packages."""
+        return {(module, word) for name, module, word in self._hooks if name in attributes}
 
     def _mark_changes(self, module: str, used: set[str]) -> None:
         tree = self._trees[module]
@@ -175,10 +197,10 @@ class Effects:
         functions = {name for _, name, _ in self._functions}
         for statement in ast.walk(tree):
             for root in (root for root in _changed(statement) if root.id in packages):
-                if statement in tree.body and packages[root.id] not in ("atexit", "sys"):
+                if statement in tree.body and isinstance(statement, ast.Assign):
                     lambdas = (node for node in ast.walk(statement) if isinstance(node, ast.Lambda))
                     words = (_words(statement) & defined).union(*map(_words, lambdas))
-                    self.hooks |= {(module, word) for word in words}
+                    self._hooks |= {(name, module, word) for name in _stored(statement) for word in words}
                 if _is_setting(packages[root.id], statement, functions):
                     root.id = _SETTING
 
@@ -197,6 +219,52 @@ class Effects:
                     and getattr(node.value, "id", "") in installed
                 ):
                     node.attr = ""
+
+    def _forget_idle_arguments(self) -> None:
+        """Take out the arguments and defaults that a function which gives a package a setting uses for other ends."""
+        reached: dict[str, list[tuple[list[str], set[str]]]] = {}
+        for _, name, node in self._functions:
+            if name in self._compilers - self._declarers:
+                reached.setdefault(name, []).append(self._reaching(node))
+        tops = [node.value for tree in self._trees.values() for node in tree.body if isinstance(node, ast.Assign)]
+        dropped = [node.value for node in self._nodes() if isinstance(node, ast.Expr)]
+        for call in (*tops, *dropped):  # an answer that is a global is compared by itself
+            if not isinstance(call, ast.Call) or any(isinstance(n, ast.Starred) for n in call.args):
+                continue
+            word = getattr(call.func, "id", None) or getattr(call.func, "attr", "")
+            if word in _COMPILERS or word not in reached or any(alias == word for alias, _ in self._aliases):
+                continue
+            is_method = isinstance(call.func, ast.Attribute) and any(
+                n.name in _words(call.func.value) for n in self._classes
+            )
+            if is_method:  # its first argument may be self
+                continue
+            for i, argument in enumerate(call.args):
+                is_idle = all(not idle.isdisjoint(names[i : i + 1]) for names, idle in reached[word])
+                if is_idle and not _words(argument) & self._compilers:
+                    call.args[i] = ast.Constant(None)
+            call.keywords = [
+                k
+                for k in call.keywords
+                if _words(k) & self._compilers or any(k.arg not in idle for _, idle in reached[word])
+            ]
+
+    def _reaching(self, function: _Function) -> tuple[list[str], set[str]]:
+        """Return the parameters that a call fills in order, and those on which nothing that is compiled depends."""
+        given = function.args
+        names = [a.arg for a in (*given.posonlyargs, *given.args)]
+        parts = self._compiling_in(function)[1:]
+        used = {word for part in parts for word in _words(part)}
+        last = max((getattr(part, "lineno", 0) for part in parts), default=0)
+        leaves = (n for n in ast.walk(function) if isinstance(n, ast.Return | ast.Continue | ast.Break))
+        if function.decorator_list or used & {"self", "cls", "locals", "vars"} or any(n.lineno < last for n in leaves):
+            return [], set()
+        idle = {*names, *(a.arg for a in given.kwonlyargs)} - used
+        last_ones = names[len(names) - len(given.defaults) :]
+        given.defaults = [
+            ast.Constant(None) if n in idle else d for n, d in zip(last_ones, given.defaults, strict=True)
+        ]
+        return [name for name in names if name not in ("self", "cls")], idle
 
     def _compiling(self, module: str) -> list[tuple[str, ast.AST]]:
         """Return the parts of the sources, each with its module, that decide what C++ a module's import compiles."""
@@ -281,11 +349,12 @@ class Effects:
     def compiled_attributes(self) -> set[str]:
         return {n.attr for _, _, part in self._compiled for n in ast.walk(part) if isinstance(n, ast.Attribute)}
 
-    def variables(self, named: Iterable[str]) -> set[str]:
-        """Return the environment's variables that go into C++ at import, and those of `named` that a source sets."""
-        reading = [n for _, _, part in self._compiled for n in ast.walk(part) if _uses_environment(n)]
-        writing = [node for node in self._nodes() if _uses_environment(node) and _is_writing(node)]
-        return self._spelled(reading) | self._spelled(writing).intersection(named)
+    def compiled_variables(self) -> set[str]:
+        """Return the environment's variables that an import hands over."""
+        return self._spelled([n for _, _, part in self._compiled for n in ast.walk(part) if _uses_environment(n)])
+
+    def set_variables(self) -> set[str]:
+        return self._spelled([node for node in self._nodes() if _uses_environment(node) and _is_writing(node)])
 
     def _spelled(self, nodes: list[ast.AST]) -> set[str]:
         """Return the texts in nodes, and in what the names in them are assigned or loop over."""

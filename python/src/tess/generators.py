@@ -15,6 +15,8 @@ from contextlib import suppress
 from types import ModuleType
 from typing import Any, NoReturn
 
+from tess import twister
+
 _UNKNOWN = object()
 
 
@@ -119,8 +121,9 @@ class Generators:
             if name in sys.modules and value is _shared(name):
                 return _shared, (name,)
         if kind is random.Random and not self._all_have_seeds("Random"):
-            has_none = self._seeds("Random") == {None} and not self._seeds("seed", "setstate")
-            return kind if has_none else _Unseeded, ()
+            if self._seeds("Random") == {None} and not self._seeds("seed", "setstate"):
+                return kind, ()
+            return None if twister.shows_seed(value) else (_Unseeded, ())
         if kind.__name__ in ("Generator", "RandomState") and kind.__module__.startswith("numpy.random"):
             bits = value._bit_generator
             makers = ("default_rng", "SeedSequence", "RandomState", type(bits).__name__)

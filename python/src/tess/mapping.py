@@ -11,9 +11,9 @@ from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, TypeVar, Unpack, cast
 
-from tess import parcel
+from tess import lacking, parcel
 from tess.command import Error, UsageError
-from tess.task import Inputs, Needs, Options, Task, merge, submit
+from tess.task import Inputs, Needs, Options, Task, TaskFailed, merge, submit
 
 T = TypeVar("T")
 
@@ -72,7 +72,12 @@ class MapTask(Task, Generic[T]):
                 labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
                 path = Path(folder, str(job["job"]), RESULT)
                 name = " ".join([job.get("dataset", ""), *labels]).strip()
-                for value in Reader(path.read_bytes(), classes).load() if path.exists() else []:
+                if not path.exists():
+                    continue
+                values = (reader := Reader(path.read_bytes(), classes)).load()
+                if complaint := lacking.complaint(reader.lacks()):
+                    raise TaskFailed(f"the result of task {self.id} may be wrong, since {complaint}")
+                for value in values:
                     if name in results:
                         raise Error(
                             f"each job of task {self.final_id} has only its share: use MapTask({self.id}, reduce_id), "

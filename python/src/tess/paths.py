@@ -3,7 +3,8 @@
 import gc
 import os
 import sys
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from operator import methodcaller
 from pathlib import Path, PurePath
 from types import CodeType, ModuleType
 
@@ -48,7 +49,11 @@ class Folders:
 
     def at_home(self, text: str) -> set[str]:
         """Return what a text with the job's paths in it may have been at home."""
-        return {text, *(text.replace(here, home) for home, here in {*self._roots, *self._working})}
+        return {spell(text) for spell in self.spellings()}
+
+    def spellings(self) -> list[Callable[[str], str]]:
+        """Return the ways to put a caller's folder for the job's in a text."""
+        return [str, *(methodcaller("replace", here, home) for home, here in {*self._roots, *self._working})]
 
     def is_working(self, folder: str) -> bool:
         """Tell the caller's working folder or the job's copy of it, from any other and from a mere namesake."""
@@ -61,7 +66,7 @@ class Folders:
     def copies(self, sent: dict[str, str]) -> dict[str, str]:
         """Return the job's files and folders by the caller's: those that were sent, and modules' in the software."""
         installed = {home: here for home, here in self._hidden if here != self._start}
-        return installed | {home: os.path.join(self._start, name) for home, name in sent.items()}
+        return {home: os.path.join(self._start, name) for home, name in sent.items()} | installed
 
     def moved(self, made: Iterable[object], own: Iterable[str]) -> dict[str, str]:
         """Return the paths that the job's imports made, by the caller's ones, where those lead nowhere."""

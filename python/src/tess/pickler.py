@@ -1,24 +1,25 @@
 """Pickles functions, classes and values so that a job can put them back into their own modules."""
 
-import io
+import functools
+import inspect
 import pickle
 import sys
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import PosixPath, PurePosixPath
 from types import BuiltinFunctionType, CellType, CodeType, FunctionType, ModuleType
 from typing import IO, Any
 
 import cloudpickle
 
-from tess import caches, classes, reducers, sets
+from tess import classes, reducers, sets
 from tess.absent import Absent, installed_module
 from tess.generators import Generators
 from tess.modules import globals_of
 from tess.reach import Reach, is_constant
 from tess.reducers import set_attributes
 
+_CACHED = type(functools.cache(len))
 _PICKLE_STARTS = tuple(pickle.PROTO + bytes([protocol]) for protocol in range(2, pickle.HIGHEST_PROTOCOL + 1))
 # These packages open files, and keep objects, outside Python.
 NATIVE = {"ROOT", "cppyy", "ctypes", "_ctypes", "cffi"}
@@ -31,6 +32,10 @@ def _function(code: CodeType, home: ModuleType | str, cells: tuple[CellType, ...
 
 def _cell() -> CellType:
     return CellType()
+
+
+def _cached(function: Any, parameters: dict[str, Any]) -> object:
+    return functools.lru_cache(**parameters)(function)
 
 
 def _path(kind: type, text: object) -> object:
@@ -82,8 +87,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         """Write what changes with the session in one way: which equal constants are one object, and a set's order."""
         if type(value) is bytes and value.startswith(_PICKLE_STARTS) and value.endswith(pickle.STOP):
             self._reach.pickles.add(value)
-        if type(value) is str and value.startswith("/"):
-            self._reach.paths.add(value)
         # Other bytes stay apart, since numpy may use them as an array's memory.
         if (type(value) in (str, tuple) and is_constant(value)) or (type(value) is bytes and value in self._code_bytes):
             return self._constants.setdefault((type(value), repr(value) if type(value) is tuple else value), value)
@@ -112,16 +115,11 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _function, made, state, None, None, set_attributes
         if kind is FunctionType and value.__globals__ is vars(sys.modules["__main__"]):
             self._reach.read(value.__code__, "__main__", "")
-        if kind is caches.KIND and value.__module__ in self._own_names:
-            empty = (value.__wrapped__, value.cache_parameters())
-            return caches.make, empty, self._changeable(value), None, None, caches.fill
+        if kind is _CACHED and value.__module__ in self._own_names:  # what it holds may be private, or one process's
+            return _cached, (value.__wrapped__, value.cache_parameters())
         if kind in (PosixPath, PurePosixPath):  # as one text, which a job can tell for a path
             return _path, (kind, str(value))
-        if (
-            special := self._generators.reduce(value)
-            or reducers.native(value)
-            or reducers.instance(value, self._own_names)
-        ):
+        if special := self._generators.reduce(value) or reducers.native(value) or self._instance(value):
             return special
         if kind is CodeType:
             self._reach.read(value, "", "")
@@ -133,16 +131,17 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return self._class(value, *reduced)
         return reduced
 
-    def _changeable(self, cached: object) -> list[tuple[object, object]]:
-        """Return what a cache holds that the caller can have changed, and that can be sent."""
-        found: list[tuple[object, object]] = []
-        for pair in caches.held(cached):
-            if is_constant(pair[1]) or type(pair[1]) in (bytes, PosixPath):
-                continue
-            with suppress(Exception):  # from any class's __reduce__
-                _DataPickler(io.BytesIO(), self._own, Reach()).dump(pair)
-                found.append(pair)
-        return found
+    def _instance(self, value: object) -> Any:
+        kind = type(value)
+        if type(new := inspect.getattr_static(kind, "__new__")) is staticmethod:
+            new = new.__func__
+        if type(new) is not _CACHED or new.__module__ not in self._own_names:
+            return reducers.instance(value, self._own_names)
+        # The job's cache starts empty, and learns of the object from pickle's call of __new__.
+        gives_arguments = hasattr(kind, "__getnewargs__") or hasattr(kind, "__getnewargs_ex__")
+        if not gives_arguments and len(inspect.signature(new).parameters) > 1:
+            raise pickle.PicklingError(f"{kind.__qualname__} caches its __new__: give it __getnewargs__")
+        return None
 
     def _module(self, module: ModuleType) -> Any:
         if sys.modules.get(module.__name__) is module:
@@ -163,18 +162,6 @@ class Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._reach.classes[id(value)] = value
         begun = (classes.place(value), make, (*arguments[:-2], name, arguments[-1]))
         return begin_class, begun, (state[0] | classes.repeated(value), classes.members(value)), *rest
-
-
-class _DataPickler(Pickler):
-    """Refuses the objects of compiled code, which belong to one process."""
-
-    def _changeable(self, cached: object) -> list[tuple[object, object]]:
-        return []  # each cache has trials of its own
-
-    def reducer_override(self, value: Any) -> Any:
-        if str(type(value).__module__).partition(".")[0] in NATIVE:
-            raise pickle.PicklingError
-        return super().reducer_override(value)
 
 
 def begin_class(_place: object, make: Callable[..., type], arguments: tuple[Any, ...]) -> type:

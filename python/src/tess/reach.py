@@ -27,7 +27,6 @@ class Reach:
     classes: dict[int, type] = field(default_factory=dict)  # those that go by value
     pickles: set[bytes] = field(default_factory=set)
     packages: set[str] = field(default_factory=set)  # those of its modules, functions and objects
-    paths: set[str] = field(default_factory=set)  # its texts that start with /
 
     def read(self, code: CodeType, home: str, package: str) -> None:
         for name in modules.imports(code, package):

@@ -10,15 +10,16 @@ import sys
 from contextlib import suppress
 from pathlib import PosixPath
 from types import FunctionType, ModuleType
-from typing import Any
+from typing import Any, NoReturn
 
-from tess import classes, files, modules
+from tess import classes, digests, files, modules
 from tess.absent import Absent, Unsendable, absent_for, installed_module
 from tess.modules import globals_of
 from tess.paths import Folders
 from tess.pickler import Pickler, begin_class
 from tess.reach import Reach
 from tess.reducers import set_attributes
+from tess.view import View
 
 _kept: list[object] = []  # subclasses, which their base does not keep alive
 
@@ -128,14 +129,26 @@ def _look_up(values: dict[tuple[str, str], Any], name: str, key: str, *attribute
     return getattr(value, attribute[0], None) if attribute else value
 
 
+def _matches(made: object, digest: str | None, folders: Folders) -> bool:
+    return not digest or any(digests.of(made, spell) == digest for spell in folders.spellings())
+
+
+def _differs(names: tuple[str, ...]) -> NoReturn:
+    raise RuntimeError(
+        f"{'.'.join(names)} goes into C++ or a package's settings at import, and the job's import gave it "
+        "another value than the caller's: hand it over inside the function, put what the import reads in "
+        "send= or env=, or sort a set that it is made from"
+    )
+
+
 def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     """Set up the own modules in this process, and return the value and the classes that came with it."""
     unpickler = _Unpickler(data)
     sources, imported, working, environment = unpickler.load()
     script, late, compiled, ledgers, joined, needed, count = unpickler.load()
-    listed, send, is_native, locates = unpickler.load()
+    send, is_native, locates, compared, variables = unpickler.load()
     unpickler.is_ambiguous = is_native or locates
-    view = files.View() if listed else None  # before an import binds a function that it replaces
+    view = View()  # before an import binds a function that it replaces
     sys.meta_path.insert(0, importer := modules.Importer(sources, joined))
     folders = Folders(sources, importer.copies, working)
     lacking = [
@@ -143,11 +156,18 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         for n, digest in needed.items()
         if files.digest_near(importer.copies.get(n[0], sources[n[0]].file), n[1]) != digest
     ]
+    unset = [name for name in variables if name not in os.environ]
     made = {names: item for names, item in _import(imported, environment, folders).items() if names not in ledgers}
     declared = {names: _look_up(made, *names) for names in compiled if names[:2] in made}
+    for names in sorted(declared.keys() & compared.keys()):
+        if not _matches(declared.pop(names), compared[names], folders):
+            _differs(names)
+    for name in unset:
+        if not _matches(os.environ.get(name), variables[name], folders):
+            raise RuntimeError(f"an import gives a package the variable {name}, which the job lacks: give it in env=")
     unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
-    if view:
-        view.show(listed, folders.copies(send))
+    view.show(folders.copies(send), is_native)
+    near = [*send, *(source.file or "" for source in sources.values())]
     sent: dict[tuple[str, str], Any] = {}
     contents: list[tuple[Any, Any]] = []
     for _ in range(count):
@@ -155,7 +175,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         unpickler.follows = name in late
         if type(item := unpickler.load()) is Unsendable:
             item = item.absent(made.get((name, key)))
-        elif is_native and view and type(item) in (str, PosixPath) and view.only_shows(text := str(item)):
+        elif is_native and type(item) in (str, PosixPath) and view.only_shows(text := str(item), near):
             item = absent_for(
                 f"{name}.{key} is the caller's path {text}, which compiled code cannot open in the job: "
                 "use the file's relative name, or build the path from __file__ where it is used"
@@ -178,11 +198,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     for names, item in declared.items():
         is_known = id(theirs := sent[names[:2]]) in unpickler.withheld or not issubclass(type(theirs), Absent)
         if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld):
-            raise RuntimeError(
-                f"{'.'.join(names)} goes into C++ or a package's settings at import, and the job's import gave it "
-                "another value than the caller's: hand it over inside the function, put what the import reads in "
-                "send= or env=, or sort a set that it is made from"
-            )
+            _differs(names)
     for name, text in lacking:
         raise RuntimeError(
             f"the file {text} decides what the import of {name} gives to C++ or to a package, and the job has "

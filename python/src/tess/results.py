@@ -3,8 +3,9 @@
 import functools
 import inspect
 import io
+import json
 import pickle
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Any
 
@@ -12,6 +13,7 @@ import cloudpickle
 
 from tess import modules, reducers, written
 from tess.classes import is_maker
+from tess.lacking import Lack
 
 
 class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
@@ -66,12 +68,15 @@ class _KeyChecker(_Writer):
             )
 
 
-def dumps(value: object) -> bytes:
+def dumps(value: object, lacks: Iterable[Lack] = ()) -> bytes:
+    """Return a pickle of the value. What the jobs lacked, if anything, follows it as another."""
     (writer := _Writer(file := io.BytesIO())).dump(value)
     if by_identity := {
         kind for kind in writer.apart if inspect.getattr_static(kind, "__hash__") is vars(object)["__hash__"]
     }:
         _KeyChecker(by_identity).dump(value)
+    if lacks := sorted(lacks):
+        pickle.dump(json.dumps(lacks), file)  # one text, since a reader's memo goes on from the first pickle
     return file.getvalue()
 
 
@@ -83,6 +88,13 @@ class Reader(pickle.Unpickler):
         super().__init__(io.BytesIO(data))
         self._classes = classes
         self._new: list[type] = []
+
+    def lacks(self) -> set[Lack]:
+        """Return what follows the value, once that is loaded."""
+        try:
+            return set(map(tuple, json.loads(self.load())))
+        except EOFError:
+            return set()
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

@@ -5,6 +5,7 @@ Only those that some code names, or that its source spells out, travel. The rest
 value that the caller did not have.
 """
 
+import functools
 import inspect
 import io
 import os
@@ -19,7 +20,7 @@ from types import ModuleType
 
 import cloudpickle
 
-from tess import classes, files, modules, written
+from tess import classes, digests, files, modules, written
 from tess.absent import Unsendable, kind_name
 from tess.effects import Effects
 from tess.modules import globals_of
@@ -56,13 +57,14 @@ class _Load:
     values: dict[tuple[str, str], object] = field(default_factory=dict)
     subclasses: list[tuple[type, list[type]]] = field(default_factory=list)
     compiled: list[tuple[str, ...]] = field(default_factory=list)  # the values and attributes that imports put in C++
+    compared: dict[tuple[str, ...], object] = field(default_factory=dict)  # those of them that go as digests
+    variables: dict[str, str | None] = field(default_factory=dict)  # digests of those that imports hand to packages
     late: list[str] = field(default_factory=list)  # the modules that sent code imports when it runs
     environment: dict[str, str] = field(default_factory=dict)
     script: list[str] = field(default_factory=list)  # its globals, if code has it as the module __main__
     ledgers: list[tuple[str, str]] = field(default_factory=list)  # the globals that say what a process has declared
     joined: dict[str, dict[str, str]] = field(default_factory=dict)  # by module, the C++ that a set may have ordered
     needed: dict[tuple[str, str], str] = field(default_factory=dict)  # see _needed
-    paths: set[str] = field(default_factory=set)  # the texts that may be the caller's paths
     is_native: bool = False  # whether sent code may open a file without Python
     locates: bool = False  # whether it may make a path from where it is
 
@@ -109,7 +111,8 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
     """Find the own modules that a value reaches, and what it may use of them."""
     reach, seen, load = Reach(), {""}, _Load()
     Pickler(io.BytesIO(), own, reach).dump(value)
-    effects, parsed = Effects({}, set()), (0, 0)
+    effects = cpp = Effects({}, set())  # the second knows of no package's settings
+    parsed = (0, 0)
     while True:
         while "__subclasses__" in reach.attributes and len(load.subclasses) < len(reach.classes):
             load.subclasses = classes.subclasses(list(reach.classes.values()))
@@ -119,8 +122,9 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
         if load.sources and parsed != (now := (len(load.sources), len(reach.packages))):
             effects, parsed = Effects({name: load.sources[name].text for name in load.sources}, reach.packages), now
             load.compiled = list(_compiled(effects, own))
-            reach.globals.update((name, key) for name, key, *_ in load.compiled)
-            reach.globals.update(effects.hooks)
+            cpp = Effects({name: load.sources[name].text for name in load.sources}, set())
+            reach.globals.update(set(cpp.joined_globals()).intersection(load.compiled))
+        reach.globals.update(effects.hooks(reach.attributes))
         found = [(name, key, item) for name in load.sources if name in own for key, item in globals_of(own[name])]
         if "__main__" in reach.held:
             load.script = [key for key, _ in globals_of(sys.modules["__main__"]) if not key.startswith("__")]
@@ -137,17 +141,20 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
             else:
                 reach.add(trial)
     reach.note_texts([item for item in load.values.values() if is_plain(item)])
-    load.environment = {name: os.environ[name] for name in sorted(effects.variables(reach.texts) & os.environ.keys())}
+    variables = cpp.compiled_variables() | (effects.set_variables() & reach.texts)
+    load.environment = {name: os.environ[name] for name in sorted(variables & os.environ.keys())}
+    handed = (effects.compiled_variables() - variables) & os.environ.keys()
+    load.variables = {name: digests.of(os.environ[name]) for name in sorted(handed)}
+    for name, key, *attribute in load.compiled:
+        if (name, key) not in load.values:
+            load.compared[name, key, *attribute] = functools.reduce(getattr, (key, *attribute), own[name])
     load.late = _with_imports(reach.imports, load.sources)
     load.ledgers, load.needed = sorted(effects.ledgers), dict(_needed(effects, load.sources))
-    for name, key in effects.joined_globals():
+    for name, key in cpp.joined_globals():
         if type(text := load.values.get((name, key))) is str:
             load.joined.setdefault(name, {})[key] = text
     load.is_native = not reach.packages.isdisjoint(NATIVE)
     load.locates = not _LOCATING.isdisjoint({*reach.attributes, *(name for _, name in reach.globals)})
-    load.paths = {text for text in reach.paths | reach.texts if text.startswith("/") and "\0" not in text}
-    if load.locates:
-        load.paths |= {source.file for source in load.sources.values() if source.file and os.path.isabs(source.file)}
     return load
 
 
@@ -162,33 +169,24 @@ def _needed(effects: Effects, sources: dict[str, modules.Source]) -> Iterator[tu
 def _folder(load: _Load) -> str | None:
     """Return the working folder if a job may need to know it. Otherwise it must not change a task's key."""
     folder = os.getcwd()
-    texts = (str(leaf) for leaf in written.leaves([*load.values.values()], 4) if type(leaf) in (str, PosixPath))
+    values = [*load.values.values(), *load.compared.values()]
+    texts = (str(leaf) for leaf in written.leaves(values, 4) if type(leaf) in (str, PosixPath))
     may_change = any("chdir" in source.text for source in load.sources.values())
     return folder if may_change or any(folder + "/" in text for text in texts) else None
 
 
-def _view(load: _Load, send: Sequence[str] | None, repeatable: bool) -> tuple[files.Names, dict[str, str]]:
-    """Return the folders that sent paths lead to, and the job's names of what is sent from them."""
-    sent = {os.getcwd(): "."} if send is None else {(p := os.path.abspath(s)): os.path.basename(p) for s in send}
-    sent |= {os.path.realpath(path): name for path, name in sent.items()}
-    names: files.Names
-    if repeatable:  # so nothing may depend on which files there are
-        script = vars(sys.modules["__main__"]).get("__file__")
-        own = [script, *(source.file for source in load.sources.values()), *(sent if send else [])]
-        folders = filter(files.is_users, {os.getcwd(), *(os.path.dirname(os.path.abspath(f)) for f in own if f)})
-        names = dict.fromkeys(sorted(f for f in folders if any((p + "/").startswith(f + "/") for p in load.paths)))
-    else:
-        names = files.record(filter(files.is_users, set(map(files.folder_of, load.paths))))
-    return names, dict(sorted(sent.items())) if names else {}
+def _sent(send: Sequence[str]) -> dict[str, str]:
+    """Return the job's names of what is sent, by the caller's paths."""
+    names = {(path := os.path.abspath(given)): os.path.basename(path) for given in send}
+    return dict(sorted((names | {os.path.realpath(path): name for path, name in names.items()}).items()))
 
 
-def dumps(value: object, send: Sequence[str] | None = None, repeatable: bool = True) -> tuple[bytes, dict[str, type]]:
+def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False) -> tuple[bytes, dict[str, type]]:
     """Return what receiving.loads takes, and the classes that are in it, by their ids.
 
     Args:
-        send: The files and folders that the job gets, each under its last element. By default, what it has is taken
-            for a part of the working folder.
-        repeatable: Leave out what changes between sessions: the order of sets, and the names in folders.
+        send: The files and folders that the job gets, each under its last element.
+        repeatable: Leave out the order of sets, which changes between sessions.
     """
     own, out = modules.own_imported(), io.BytesIO()
     last = (value, _behaviors(own))
@@ -203,7 +201,8 @@ def dumps(value: object, send: Sequence[str] | None = None, repeatable: bool = T
         pickler = Pickler(out, own, Reach(), repeatable)
         pickler.dump((dict(sorted(sources.items())), imported, _folder(load), load.environment))
         pickler.dump((load.script, load.late, load.compiled, load.ledgers, load.joined, load.needed, len(values)))
-        pickler.dump((*_view(load, send, repeatable), load.is_native, load.locates))
+        compared = {names: digests.of(item) for names, item in load.compared.items()}
+        pickler.dump((_sent(send), load.is_native, load.locates, compared, load.variables))
         for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
             for key, _ in globals_of(sys.modules[name]):
                 if (name, key) in values:

@@ -4,6 +4,16 @@ from collections.abc import Iterator
 from typing import Any
 
 
+class _Alike(type):
+    """Makes a class equal to its base, for the libraries that look a value's exact type up, as PyYAML does."""
+
+    def __eq__(cls, other: object) -> bool:
+        return other is cls or other is cls.__base__
+
+    def __hash__(cls) -> int:
+        return hash(cls.__base__)
+
+
 def _ordered(kind: type) -> type:
     def iterate(self: Any) -> Iterator[object]:
         members = {item: item for item in kind.__iter__(self)}  # type: ignore[attr-defined]
@@ -21,7 +31,7 @@ def _ordered(kind: type) -> type:
         "__deepcopy__": lambda self, _memo: copy(self),
         "copy": copy,
     }
-    return type(kind.__name__, (kind,), methods)
+    return _Alike(kind.__name__, (kind,), methods)
 
 
 _FORMS: dict[type, str] = {set: "{%s}", frozenset: "frozenset({%s})"}

@@ -20,7 +20,7 @@ SUCCESS = r"^(Task \d+ is done|Fetched ).*(\n  .*)*"
 
 
 class TaskFailed(Error):
-    """A task ended with jobs that failed or were cancelled, or it is held."""
+    """A task ended with jobs that failed or were cancelled, it is held, or its jobs lacked a file."""
 
     def __init__(self, summary: str, job: str | None = None, file: str | None = None, traceback: str = "") -> None:
         super().__init__(f"{summary}\n\nJob {job} ended with:\n{traceback}" if traceback else summary)

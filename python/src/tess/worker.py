@@ -13,7 +13,8 @@ from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import files, parcel, receiving, results
+from tess import parcel, receiving, results, view
+from tess.lacking import Lack
 from tess.protocol import steps
 
 
@@ -34,6 +35,10 @@ def _report(_kind: object, error: BaseException, trace: TracebackType | None) ->
         if trace.tb_frame.f_globals is globals():
             theirs = trace.tb_next
         trace = trace.tb_next
+    for path in sorted({path for path, inode, _ in view.notes.lacks() if not inode})[:10]:
+        error.add_note(
+            f"The job looked for {path}, and cannot see it. If you have it, send it, and use its relative name."
+        )
     traceback.print_exception(type(error), error, theirs)
     # The pilot gives the last line as the reason for the failure.
     if getattr(error, "__notes__", None) or "\n" in str(error):
@@ -57,14 +62,20 @@ def _reduce(output: Path, parts: list[Path]) -> None:
         output.write_bytes(parts[0].read_bytes())
     else:
         (_, reduce, _), classes = receiving.loads(parcel.read("functions"))
-        _write(output, reduce, (value for part in parts for value in results.Reader(part.read_bytes(), classes).load()))
+        lacks: set[Lack] = set()
+
+        def values() -> Iterator[Any]:
+            for part in parts:
+                yield from (reader := results.Reader(part.read_bytes(), classes)).load()
+                lacks.update(reader.lacks())
+
+        _write(output, reduce, values(), lacks)
 
 
-def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any]) -> None:
+def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any], lacks: Iterable[Lack] = ()) -> None:
     rest = iter(values)
-    result = results.dumps([functools.reduce(reduce, rest, first) for first in rest])
-    files.check()
-    output.write_bytes(result)
+    joined = [functools.reduce(reduce, rest, first) for first in rest]
+    output.write_bytes(results.dumps(joined, {*lacks, *view.notes.lacks()}))
 
 
 class _Reader:

@@ -1,0 +1,184 @@
+"""Shows a job the sent files under the caller's paths where Python code uses one, so that no text has to be changed.
+
+At any other path the job finds what its machine has, and notes what it lacks. So it does at all paths if the functions
+use compiled code, which would find nothing where Python had told them of a file.
+"""
+
+import builtins
+import functools
+import io
+import os
+import sys
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, Self
+
+from tess import files
+from tess.lacking import Notes
+
+notes = Notes()
+_stat, _listdir, _scandir = os.stat, os.listdir, os.scandir
+
+
+class _Entry:
+    """An os.DirEntry under another path."""
+
+    def __init__(self, folder: Any, entry: os.DirEntry[Any]) -> None:
+        self.path, self._entry = os.path.join(folder, entry.name), entry
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._entry, name)
+
+    def __fspath__(self) -> Any:
+        return self.path
+
+
+class _Entries(Iterator[_Entry]):
+    def __init__(self, entries: Iterable[_Entry]) -> None:
+        self._entries = iter(entries)
+
+    def __next__(self) -> _Entry:
+        return next(self._entries)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def close(self, *_error: object) -> None:
+        self._entries = iter(())
+
+    __exit__ = close
+
+
+class View:
+    """Takes the place of Python's functions that read files and folders. It changes nothing until `show`."""
+
+    def __init__(self) -> None:
+        self._copies: dict[str, str] | None = None
+        self._is_native = False
+        self._start = os.getcwd() + "/"
+        builtins.open = io.open = self._wrap(io.open, "file", opens=True)
+        io.open_code = self._wrap(io.open_code, "path")
+        os.open = self._wrap(os.open, "path", opens=True)
+        for name in ("chdir", "readlink", "listxattr", "getxattr"):
+            setattr(os, name, self._wrap(getattr(os, name), "path"))
+        for name in ("stat", "lstat", "access"):
+            setattr(os, name, self._wrap(getattr(os, name), "path", looks=True))
+        os.listdir = self._lister(os.listdir, lambda entries: [entry.name for entry in entries])
+        os.scandir = self._lister(os.scandir, _Entries)
+        sys.addaudithook(self._audit)
+
+    def show(self, copies: dict[str, str], is_native: bool) -> None:
+        """`copies` has the job's files and folders, by the caller's."""
+        self._copies, self._is_native = copies, is_native
+
+    def only_shows(self, text: str, near: Iterable[str]) -> bool:
+        """Tell a path that leads to a sent copy, or a pattern near the caller's files. Compiled code finds neither."""
+        if not (path := self._theirs(text)) or files.exists(path):
+            return False
+        is_near = path.startswith(tuple(os.path.dirname(file) + "/" for file in near if os.path.isabs(file)))
+        is_pattern = "*" in path and is_near and not files.exists(path.partition("*")[0].rpartition("/")[0])
+        return is_pattern or bool(self._sent(path))
+
+    def _theirs(self, path: Any) -> str | None:
+        """Return a path in its plain form, if it may be one of the caller's."""
+        if self._copies is None or not isinstance(path, str | bytes | os.PathLike):
+            return None
+        plain = os.path.normpath(os.fsdecode(path))
+        is_jobs = (plain + "/").startswith(self._start) and not plain.startswith(tuple(self._copies))
+        return plain if plain.startswith("/") and not is_jobs else None
+
+    def _copy(self, path: str) -> str | None:
+        return None if self._is_native else self._sent(path)
+
+    def _stand_in(self, path: str) -> str | None:
+        """Return a copy, or for the folder of a sent file the job's own."""
+        holds = not self._is_native and path in map(os.path.dirname, self._copies or {})
+        return self._copy(path) or (self._start if holds else None)
+
+    def _sent(self, path: str) -> str | None:
+        for home, here in (self._copies or {}).items():
+            if (path + "/").startswith(home + "/") and files.exists(copy := here + path.removeprefix(home), False):
+                return copy
+        return None
+
+    def _wrap(self, function: Any, keyword: str, opens: bool = False, looks: bool = False) -> Any:
+        def call(*arguments: Any, **options: Any) -> Any:
+            if not arguments and keyword in options:
+                arguments = (options.pop(keyword),)
+            if arguments and (path := self._theirs(arguments[0])) and not files.exists(path):
+                mode = arguments[1] if arguments[1:] else options.get("mode", options.get("flags", "r"))
+                copy = self._stand_in(path) if looks else self._copy(path)
+                if not (opens and _writes(mode)) or (copy and "a" in str(mode)):
+                    if not files.exists(copy or path):
+                        notes.missed(path)
+                    arguments = (copy or arguments[0], *arguments[1:])
+            return function(*arguments, **options)
+
+        return _Function(call, function)
+
+    def _lister(self, function: Any, make: Callable[[list[_Entry]], object]) -> Any:
+        def call(path: Any = None) -> Any:
+            if not (folder := self._theirs(path)):
+                return function(path)
+            if not (copy := self._copy(folder)) or not files.exists(copy):
+                self._note_listing(folder)
+                return function(path)
+            spell: Any = os.fsencode if isinstance(os.fspath(path), bytes) else str
+            places = [copy, *filter(files.exists, [folder])]  # the job may have written there
+            return make([*{e.name: _Entry(path, e) for place in places for e in _scandir(spell(place))}.values()])
+
+        return _Function(call, function)
+
+    def _note_listing(self, folder: str) -> None:
+        try:
+            notes.listed(folder, _stat(folder).st_ino, len(_listdir(folder)))
+        except (OSError, ValueError):
+            notes.listed(folder, 0, 0)
+
+    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """Notice writes, and what goes around the functions above: a name bound before them, or another program."""
+        if event in ("os.mkdir", "os.remove", "os.rmdir") or (event == "open" and _writes(arguments[2])):
+            self._prepare(arguments[0], event == "os.mkdir")
+        elif event == "os.rename":
+            for path in arguments[:2]:
+                self._prepare(path, False)
+        elif event in ("open", "os.listdir", "os.scandir", "sqlite3.connect", "subprocess.Popen", "os.system"):
+            paths = [arguments[0]]
+            if event in ("subprocess.Popen", "os.system"):
+                words = arguments[1] if event == "subprocess.Popen" else arguments
+                paths = [part.strip("'\"") for word in words for part in os.fsdecode(word).replace("=", " ").split()]
+            for path in filter(None, map(self._theirs, paths)):
+                if not files.exists(path):
+                    notes.listed(path, 0, 0) if event in ("os.listdir", "os.scandir") else notes.missed(path)
+
+    def _prepare(self, target: object, is_folder: bool) -> None:
+        """Make a folder that the job has only been shown, since it is about to write there."""
+        if not (path := self._theirs(target)):
+            return
+        notes.changes(path, is_folder)
+        if not files.exists(folder := os.path.dirname(path)) and self._stand_in(folder):
+            with suppress(OSError):  # the write itself then fails
+                Path(folder).mkdir(parents=True)
+
+
+class _Function:
+    """Stands for a built-in function: a class that holds it does not bind it, and it is pickled by name."""
+
+    def __init__(self, call: Callable[..., Any], original: Any) -> None:
+        self._call = call
+        functools.update_wrapper(self, original)
+        self.__module__ = {"posix": "os"}.get(original.__module__, original.__module__.lstrip("_"))
+        for abilities in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
+            abilities.update([self] if original in abilities else [])
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        return self._call(*arguments, **options)
+
+    def __reduce__(self) -> str:
+        return str(vars(self)["__name__"])
+
+
+def _writes(mode: object) -> bool:
+    """Tell a mode of open, or flags of os.open, that would make a file."""
+    return bool(mode & os.O_CREAT) if isinstance(mode, int) else not set("wxa").isdisjoint(str(mode))
