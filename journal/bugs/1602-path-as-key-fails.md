@@ -8,8 +8,8 @@
 
 **Fix.** The path stays the caller's text, and leads to the sent copy (see 1601).
 
-**Still open.** Where the sent code uses ROOT or `ctypes`, or makes paths from `__file__` or the working folder, the stand-in stays: compiled code would find nothing, and a key in one spelling would miss the other. See `test_a_path_that_may_mean_either_place_fails_by_name`.
+**Still open.** Where the sent code makes paths from `__file__` or the working folder, the stand-in stays, since a key in one spelling would miss the other. With ROOT or `ctypes` the path can be a key and be copied, but not be opened (1812). See `test_a_path_that_may_mean_either_place_fails_by_name`.
 
-**Test.** `test_a_sent_files_path_may_be_a_key`.
+**Test.** `test_a_sent_files_path_may_be_a_key`, `test_a_sent_files_path_may_be_a_key_beside_compiled_code`.
 
 **Cost.** None.

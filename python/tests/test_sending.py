@@ -426,11 +426,15 @@ def test_a_path_that_an_import_made_is_a_label_and_a_file(tmp_path, script, sent
 
 
 @pytest.mark.parametrize(
-    "use", ["ctypes.CDLL(None).access(HERE.encode(), 0)", "{HERE: 1}.get(os.path.dirname(__file__))"]
+    ("use", "reason"),
+    [
+        ("ctypes.CDLL(None).access(HERE.encode(), 0)", "home is the caller's path"),
+        ("{HERE: 1}.get(os.path.dirname(__file__))", "either may be meant"),
+    ],
 )
-def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, use):
+def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, use, reason):
     files = {"mine.py": f"import ctypes, os\nHERE = os.path.dirname(__file__)\ndef fn(): return {use}\n"}
-    assert "either may be meant" in with_files(tmp_path, "from mine import fn", files, files)[1]
+    assert reason in with_files(tmp_path, "from mine import fn", files, files)[1]
 
 
 @pytest.mark.parametrize("script", ["from tables import fn", LATE.format("tables")])

@@ -43,6 +43,11 @@ def test_a_sent_files_path_may_be_a_key(tmp_path):
     assert both(tmp_path, module) == ("7\n", "7\n")
 
 
+def test_a_sent_files_path_may_be_a_key_beside_compiled_code(tmp_path):
+    module = HERE + "import ctypes\nP = HERE + '/gain.txt'\nT = {P: -7}\ndef fn(): return ctypes.CDLL(None).abs(T[P])\n"
+    assert both(tmp_path, module) == ("7\n", "7\n")
+
+
 def test_a_sent_files_path_may_be_copied(tmp_path):
     module = HERE + "import copy\nCFG = {'dir': HERE, 'pt': 7}\ndef fn(): return copy.deepcopy(CFG)['pt']\n"
     assert both(tmp_path, module) == ("7\n", "7\n")
@@ -231,12 +236,19 @@ except pickle.PicklingError as error: print(got == [4, Shift()], "has a Shift as
 def test_a_modules_path_is_not_given_to_compiled_code(tmp_path, name):
     module = "import ctypes\ndef fn(): return ctypes.CDLL(None).access(PATH.encode(), 0)\n"
     script = f"import mine, os\nmine.PATH = os.path.abspath('{name}')\nfn = mine.fn"
-    assert "mine.PATH is the caller's path" in both(tmp_path, module, script)[1]
+    assert f"{name} is the caller's path" in both(tmp_path, module, script)[1]
 
 
-@pytest.mark.xfail(reason="compiled code opens files without Python, and only the paths of own modules are guarded")
 def test_compiled_code_finds_a_sent_file_by_the_callers_path(tmp_path):
     script = "import ctypes, os\nP = os.path.abspath('sf/a.txt')\nfn = lambda: ctypes.CDLL(None).access(P.encode(), 0)"
+    expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
+    assert got == expected or "RuntimeError" in got
+
+
+@pytest.mark.xfail(reason="compiled code opens files without Python, and only whole paths of what was sent are guarded")
+def test_compiled_code_finds_a_sent_file_by_a_path_that_the_function_joins(tmp_path):
+    script = "import ctypes, os\nPARTS = os.path.abspath('sf/a.txt').split('/')\n"
+    script += "fn = lambda: ctypes.CDLL(None).access('/'.join(PARTS).encode(), 0)"
     expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
     assert got == expected or "RuntimeError" in got
 

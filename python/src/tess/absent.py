@@ -1,8 +1,11 @@
 """What stands in a job for a value that could not come."""
 
 import importlib
+import os
+import sys
 from dataclasses import dataclass
-from typing import Any, NoReturn
+from pathlib import PurePath
+from typing import Any, ClassVar, NoReturn, Self
 
 
 class Absent:
@@ -22,6 +25,47 @@ class Absent:
         if name == "__class__":  # which isinstance asks for
             return self.__dict__["_kind"] or self._fail()
         return super().__getattribute__(name)
+
+
+class Label(Absent):
+    """A caller's path at which compiled code would find nothing. It can be a key, be returned, and give its name."""
+
+    reasons: ClassVar[set[str]] = set()
+
+    def __init__(self, value: str | PurePath) -> None:
+        advice = "use the file's relative name, or build the path from __file__ where it is used"
+        super().__init__(
+            f"{value} is the caller's path, which compiled code cannot open in the job: {advice}", type(value)
+        )
+        self.__dict__["value"] = value
+        Label.reasons.add(self.__dict__["_reason"])
+
+    def __eq__(self, other: object) -> Any:  # type: ignore[override]
+        return self.value == other
+
+    def __ne__(self, other: object) -> Any:  # type: ignore[override]
+        return self.value != other
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return hash(self.value)
+
+    def __bool__(self) -> bool:  # type: ignore[override]
+        return True
+
+    def __getattr__(self, name: str) -> Any:  # type: ignore[override]
+        return getattr(self.value, name) if name in ("name", "stem", "suffix") else self._fail()
+
+    def __fspath__(self) -> str:  # type: ignore[override]
+        return str(self.value) if sys._getframe(1).f_code is os.path.basename.__code__ else self._fail()
+
+    def __reduce_ex__(self, _protocol: object) -> Any:  # type: ignore[override]
+        return type(self.value), (str(self.value),)
+
+    def __copy__(self, *_memo: object) -> Self:
+        return self
+
+    __deepcopy__ = __copy__
+    __add__ = __radd__ = __truediv__ = __mod__ = __lt__ = __gt__ = __repr__ = Absent._fail
 
 
 def absent_for(reason: str, kind: type | None = None) -> object:

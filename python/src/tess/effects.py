@@ -11,8 +11,8 @@ _COMPILERS = {_SETTING, "Declare", "ProcessLine", "ProcessLineSync", "ProcessLin
 _ROOT = {"ROOT", "cppyy"}
 # What is handed to these belongs to one process, and a job has its own.
 _PER_PROCESS = {"atexit", "builtins", "logging", "os", "random", "sys", "warnings"}
-# Nor do the settings with these in their names change what is computed.
-_IDLE_SETTINGS = "random|thread|implicitmt|setbatch|gstyle|errorignorelevel|printoptions"
+# Nor do the settings with these in their names change what is computed. Search paths are each machine's own.
+_IDLE_SETTINGS = "random|thread|implicitmt|setbatch|gstyle|errorignorelevel|printoptions|includepath|dynamicpath"
 _PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)

@@ -13,7 +13,7 @@ from typing import IO, Any
 import cloudpickle
 
 from tess import classes, reducers, sets
-from tess.absent import Absent, installed_module
+from tess.absent import Absent, Label, installed_module
 from tess.generators import Generators
 from tess.modules import globals_of
 from tess.reach import Reach, is_constant
@@ -38,7 +38,9 @@ def _cached(function: Any, parameters: dict[str, Any]) -> object:
     return functools.lru_cache(**parameters)(function)
 
 
-def _path(kind: type, text: object) -> object:
+def _path(kind: type, text: Any) -> object:
+    if type(text) is Label:
+        return Label(kind(text.value))
     return text if issubclass(type(text), Absent) else kind(text)
 
 

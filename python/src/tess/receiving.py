@@ -7,13 +7,14 @@ import os
 import pickle
 import random
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import PosixPath
 from types import FunctionType, ModuleType
 from typing import Any, NoReturn
 
 from tess import classes, digests, files, modules
-from tess.absent import Absent, Unsendable, absent_for, installed_module
+from tess.absent import Absent, Label, Unsendable, absent_for, installed_module
 from tess.modules import globals_of
 from tess.paths import Folders
 from tess.pickler import Pickler, begin_class
@@ -34,7 +35,11 @@ class _Unpickler(pickle.Unpickler):
         self.follows = False
         """Whether what is being loaded gets the job's."""
         self.is_ambiguous = False
-        """Whether the code may mix the job's paths with the caller's, or open one without Python."""
+        """Whether the code may mix the job's paths with the caller's."""
+        self.is_native = False
+        """Whether it may open one without Python."""
+        self.is_label: Callable[[str], bool] = lambda _: False
+        """Tells the texts that must not reach compiled code."""
         self.withheld: dict[int, tuple[str, object]] = {}
         """The caller's paths, by the ids of what stands for them."""
 
@@ -42,7 +47,7 @@ class _Unpickler(pickle.Unpickler):
         if self.follows:
             return self.moved[text]
         if not self.is_ambiguous:
-            return text
+            return Label(text) if self.is_native else text
         absent = absent_for(
             f"an import made the path {text} where tess.map was called, and makes {self.moved[text]} in the job, "
             "and either may be meant: build it inside the function, or import its module there"
@@ -51,8 +56,10 @@ class _Unpickler(pickle.Unpickler):
         return absent
 
     def persistent_load(self, written: Any) -> object:
+        if type(written) is str and written in self.moved:
+            return self._moved(written)
         if type(written) is not list:
-            return self._moved(written) if type(written) is str and written in self.moved else written
+            return Label(written) if type(written) is str and self.is_label(written) else written
         serial, *made = written
         if made:
             self._sets[serial] = made[0](*made[1:])
@@ -105,6 +112,7 @@ def _supersede(module: str, made: Any, sent: object) -> None:
 
 
 def _same(made: Any, sent: Any, folders: Folders, withheld: dict[int, tuple[str, object]]) -> bool:
+    sent = sent.value if type(sent) is Label else sent
     if id(sent) in withheld:
         return withheld[id(sent)][0] in folders.at_home(str(made))
     if type(made) is type(sent) and type(made) in (str, PosixPath):
@@ -147,7 +155,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     sources, imported, working, environment = unpickler.load()
     script, late, compiled, ledgers, joined, needed, count = unpickler.load()
     send, is_native, locates, compared, variables = unpickler.load()
-    unpickler.is_ambiguous = is_native or locates
+    unpickler.is_ambiguous, unpickler.is_native = locates, is_native
     view = View()  # before an import binds a function that it replaces
     sys.meta_path.insert(0, importer := modules.Importer(sources, joined))
     folders = Folders(sources, importer.copies, working)
@@ -167,7 +175,9 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
             raise RuntimeError(f"an import gives a package the variable {name}, which the job lacks: give it in env=")
     unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
     view.show(folders.copies(send), is_native)
-    near = [*send, *(source.file or "" for source in sources.values())]
+    if is_native:
+        near = [*send, *(source.file or "" for source in sources.values())]
+        unpickler.is_label = functools.partial(view.only_shows, near=near)
     sent: dict[tuple[str, str], Any] = {}
     contents: list[tuple[Any, Any]] = []
     for _ in range(count):
@@ -175,12 +185,6 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         unpickler.follows = name in late
         if type(item := unpickler.load()) is Unsendable:
             item = item.absent(made.get((name, key)))
-        elif is_native and type(item) in (str, PosixPath) and view.only_shows(text := str(item), near):
-            item = absent_for(
-                f"{name}.{key} is the caller's path {text}, which compiled code cannot open in the job: "
-                "use the file's relative name, or build the path from __file__ where it is used"
-            )
-            unpickler.withheld[id(item)] = text, item
         vars(sys.modules[name])[key] = sent[name, key] = item
         if type(item) in (list, dict, set):
             contents.append((item, item.copy()))
@@ -196,7 +200,8 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     for (name, key), item in sent.items():
         vars(sys.modules[name])[key] = item
     for names, item in declared.items():
-        is_known = id(theirs := sent[names[:2]]) in unpickler.withheld or not issubclass(type(theirs), Absent)
+        kind = type(theirs := sent[names[:2]])
+        is_known = id(theirs) in unpickler.withheld or kind is Label or not issubclass(kind, Absent)
         if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld):
             _differs(names)
     for name, text in lacking:

@@ -73,12 +73,12 @@ class View:
         self._copies, self._is_native = copies, is_native
 
     def only_shows(self, text: str, near: Iterable[str]) -> bool:
-        """Tell a path that leads to a sent copy, or a pattern near the caller's files. Compiled code finds neither."""
-        if not (path := self._theirs(text)) or files.exists(path):
+        """Tell the path of what was sent or of its folder, or a pattern near those, if it leads nowhere."""
+        if not text.startswith("/") or not (path := self._theirs(text)) or files.exists(path):
             return False
         is_near = path.startswith(tuple(os.path.dirname(file) + "/" for file in near if os.path.isabs(file)))
         is_pattern = "*" in path and is_near and not files.exists(path.partition("*")[0].rpartition("/")[0])
-        return is_pattern or bool(self._sent(path))
+        return is_pattern or self._holds(path) or bool(self._sent(path))
 
     def _theirs(self, path: Any) -> str | None:
         """Return a path in its plain form, if it may be one of the caller's."""
@@ -93,8 +93,10 @@ class View:
 
     def _stand_in(self, path: str) -> str | None:
         """Return a copy, or for the folder of a sent file the job's own."""
-        holds = not self._is_native and path in map(os.path.dirname, self._copies or {})
-        return self._copy(path) or (self._start if holds else None)
+        return self._copy(path) or (self._start if not self._is_native and self._holds(path) else None)
+
+    def _holds(self, folder: str) -> bool:
+        return folder in map(os.path.dirname, self._copies or {})
 
     def _sent(self, path: str) -> str | None:
         for home, here in (self._copies or {}).items():

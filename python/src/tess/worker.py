@@ -14,6 +14,7 @@ from typing import Any
 from urllib.parse import unquote
 
 from tess import parcel, receiving, results, view
+from tess.absent import Label
 from tess.lacking import Lack
 from tess.protocol import steps
 
@@ -39,6 +40,8 @@ def _report(_kind: object, error: BaseException, trace: TracebackType | None) ->
         error.add_note(
             f"The job looked for {path}, and cannot see it. If you have it, send it, and use its relative name."
         )
+    for reason in sorted(Label.reasons)[:10] if isinstance(error, TypeError) else []:  # ROOT does not say what it got
+        error.add_note(reason)
     traceback.print_exception(type(error), error, theirs)
     # The pilot gives the last line as the reason for the failure.
     if getattr(error, "__notes__", None) or "\n" in str(error):
