@@ -8,13 +8,16 @@
 
 **Fix.** Without a leader, a block that is wanted again after it has passed takes the place of blocks that no bound job reads. The same readers now cost 1.16 copies.
 A cache learns which those are from the pins that it keeps on disk and from the relays, also after a restart: see [1468](1468-restart-lost-the-pins.md).
+A relay with no leader keeps its record on disk, and removes that copy before its next binding. With a restart of the relay, 7.7 copies became 1.16.
 
-**Test.** `cache.TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce`, `TestACacheThatRestartsWithNoLeaderRemembersThePins`.
+**Test.** `cache.TestWithoutALeaderABlockPassesThroughMemoryOnlyOnce`, `TestACacheThatRestartsWithNoLeaderRemembersThePins`, `relay.TestARelayThatRestartsWithNoLeaderKeepsItsRecordOnlyIfItIsComplete`.
 
-**Cost.** That of 1468.
+**Cost.** That of 1468, and the relay's file `handed.v1`. The first binding after an outage waits for its removal.
 
-**Still open.** Beside pins. When pins and the file exceed disk and memory together, a second reader must evict a bound job's block, fetch again, or wait for a pin to go.
+**Still open.** Beside pins. Nothing passes through memory there: each reader evicts the file's own blocks from the 6 MB that the pins leave, as it would with a file larger than the cache.
+When pins and the file exceed disk and memory together, a second reader must evict a bound job's block, fetch again, or wait for a pin to go.
 Waiting was tried. A reader whose own file is pinned, and which reads a block twice, then waits for ever. If only readers of unpinned files waited,
 a second `tess cat` would hang for as long as the jobs run, and for ever if a job waits for that reader. That is worse than the refetch, and was not built.
 
-With no leader, it also remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound.
+With no leader, it also remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound: a relay that is down may have handed out any.
+It must risk a bound job's blocks (1468), stop running jobs until a leader returns, or fetch again. It fetches again.

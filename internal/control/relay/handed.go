@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -15,15 +16,21 @@ const maxHandouts = 1 << 20
 // handouts records the files of the bindings that pass through the relay. A cache that has lost the leader
 // learns from it which jobs have been bound since.
 type handouts struct {
+	dir      string
+	log      *slog.Logger
+	noLeader chan struct{} // tells keep that a pull has failed
+
 	mu    sync.Mutex
 	start time.Time
 	lost  time.Duration // after start: files that were handed out until then may be missing
 	files []handout     // oldest first
+	count int           // of all that were ever recorded
+	saved time.Time     // when the copy on disk was written; zero if there is none
 }
 
 type handout struct {
-	file uint64
-	at   time.Duration // after start
+	File uint64
+	At   time.Duration // after start
 }
 
 func (h *handouts) record(bindings []*api.Binding) {
@@ -32,11 +39,12 @@ func (h *handouts) record(bindings []*api.Binding) {
 	now := time.Since(h.start)
 	for _, b := range bindings {
 		for _, in := range b.GetInputs() {
-			h.files = append(h.files, handout{in.GetFile().GetId(), now})
+			h.dropCopy()
+			h.files, h.count = append(h.files, handout{in.GetFile().GetId(), now}), h.count+1
 		}
 	}
 	if extra := len(h.files) - maxHandouts; extra > 0 {
-		h.lost, h.files = h.files[extra-1].at, h.files[extra:]
+		h.lost, h.files = h.files[extra-1].At, h.files[extra:]
 	}
 }
 
@@ -47,10 +55,10 @@ func (h *handouts) Handed(_ context.Context, req *api.HandedRequest) (*api.Hande
 	resp, files := &api.HandedResponse{RecordedS: (now - h.lost).Seconds()}, h.files // which is only ever added to
 	h.mu.Unlock()
 	for _, f := range slices.Backward(files) {
-		if (now - f.at).Seconds() > req.GetWithinS() {
+		if (now - f.At).Seconds() > req.GetWithinS() {
 			break
 		}
-		resp.Files = append(resp.Files, f.file)
+		resp.Files = append(resp.Files, f.File)
 	}
 	return resp, nil
 }

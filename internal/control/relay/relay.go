@@ -61,7 +61,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		renew:   make(chan struct{}, 1),
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
-		handed:  &handouts{start: time.Now()},
+		handed:  loadHandouts(n.Dir, n.Log),
 	}
 	path, handler := api.NewHandoutsHandler(r.handed)
 	n.Handle(path, handler, auth.Relay, api.Role_ROLE_CACHE)
@@ -74,7 +74,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 			return float64(len(r.polls))
 		}))
 	// With several calls under way, nothing waits a round trip for the one before it.
-	return n.Serve(ctx, r.announce, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
+	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
 }
 
 // call is the relayconn.Handler. A connection may outlast a session, or its site's token, so each call is checked.

@@ -220,6 +220,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	defer r.mu.Unlock()
 	if resp == nil {
 		r.generation = 0 // answers may have been lost, so the next success pushes everything again
+		signal(r.handed.noLeader)
 		return
 	}
 	r.heard = time.Now()
