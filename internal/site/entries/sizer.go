@@ -46,6 +46,9 @@ func (s *Sizer) Observe(r Run) {
 	}
 }
 
+// Knows reports whether any run has been observed.
+func (s *Sizer) Knows() bool { return s.last.Entries > 0 }
+
 func order(a, b Run) (few, many Run) {
 	if a.Entries > b.Entries {
 		return b, a

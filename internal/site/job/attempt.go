@@ -69,6 +69,7 @@ type Attempt struct {
 	filled        float64                   // the share of a parcel that its finished steps' names take
 	freeUntil     atomic.Pointer[time.Time] // see startsAgain
 	vacated       bool
+	sampled       bool // the program has got through a sample here; see nothingWorks
 	restartPoint  restartPoint
 	nextDiskCheck time.Time
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/entries"
 )
 
 // lastTry is how many tries a job has used when a failure would be its last.
@@ -17,6 +18,9 @@ const lastTry = 2
 func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
 	printed := a.stdout.mark()
 	done, err := a.runFrom(ctx, step)
+	if a.maySkip(ctx, err) && stepsFault(err) && a.nothingWorks(ctx, step) {
+		return done, a.passOn(done.End, err)
+	}
 	if a.maySkip(ctx, err) && outcomeOf(err) == api.Outcome_OUTCOME_FAILED && a.b.GetProgram().GetCheckpoint() == "" {
 		a.stdout.rewind(printed)
 		done, err = a.runFrom(ctx, step)
@@ -59,6 +63,34 @@ func (a *Attempt) unconfirmed(ctx context.Context, err error) bool {
 		return false
 	}
 	return !slices.ContainsFunc(confirmed.GetSteps(), func(r *api.StepRange) bool { return r.GetFirst() <= step && step < r.GetEnd() })
+}
+
+// nothingWorks reports whether a machine that has done none of the task's entries fails on samples from further into the
+// file too. It would go through the job in trial ranges, which another is spared. Since the file may be to blame, that is
+// asked only until the job has failed often elsewhere. Nothing is kept or learnt of the samples.
+func (a *Attempt) nothingWorks(ctx context.Context, step int) (failed bool) {
+	const often = 8
+	c, confirmed, works := a.counted, a.b.GetConfirmed(), a.sampled
+	if !c.covers(step) || confirmed == nil || len(confirmed.GetSteps()) >= often || a.b.GetProgram().GetCheckpoint() != "" {
+		return false
+	}
+	if a.runner.sizers.use(a.b, func(s *entries.Sizer) { works = works || s.Knows() }); works {
+		return false
+	}
+	defer a.stdout.rewind(a.stdout.mark())
+	for _, from := range []int{c.base + c.Steps/2, c.base + c.Steps*7/8} {
+		end, err := a.reach(ctx, from, c.base+c.Steps)
+		if err != nil || c.idle(from, end) || a.opts.Notice.given() {
+			continue
+		}
+		outputs, err := a.runStep(ctx, from, end)
+		a.spool.drop(outputs)
+		if failed = ctx.Err() == nil && stepsFault(err); !failed {
+			a.sampled = err == nil
+			break
+		}
+	}
+	return failed
 }
 
 // failsUpTo runs the steps from step on while they fail, so that a row of bad ones costs one move, and returns the end

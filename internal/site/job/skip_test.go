@@ -1,6 +1,7 @@
 package job
 
 import (
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -41,4 +42,39 @@ func TestAMergeThatFailsOnTheLastTryIsTriedOnAnotherMachine(t *testing.T) {
 	o.ends(machineAtFault, "another machine")
 	j.whole.Confirmed.Steps = []*api.StepRange{{First: o.GetUsage().GetNextStep(), End: o.GetUsage().GetFailedEnd()}}
 	j.run(j.whole).ends(failed, "merge")
+}
+
+func TestAMachineOnWhichNoEntryWorksHandsTheJobOnAfterAFewRuns(t *testing.T) {
+	m := newMachine(t)
+	for _, confirmed := range [][]*api.StepRange{nil, {{End: 2 * api.EntrySteps}}} {
+		b := ranged(m, "echo ran >&2; exit 1")
+		b.MaySkip, b.Tries, b.Confirmed = 2*api.EntrySteps, lastTry, &api.Confirmed{Steps: confirmed}
+		o := m.run(b)
+		o.ends(machineAtFault, "another machine")
+		if runs, u := strings.Count("\n"+o.files["stderr"], "\nran"), o.GetUsage(); runs != 3 || u.GetNextStep() != 0 || u.GetFailedEnd() > api.EntrySteps/100 {
+			t.Errorf("after %d runs it reports %v", runs, u)
+		}
+	}
+}
+
+func TestSamplesChangeNothingOfWhatASoundMachineLeavesOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		script, want string
+		moves        int
+	}{
+		"bad first entries": {`[ ${1##*/} = b -o $2 -ge 60 ] || exit 1`, "a 60 61\n", 1},
+		"a bad first file":  {`[ ${1##*/} = b ] || exit 1`, "b 0 1\n", 8},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			b := ranged(m, c.script+"; echo ${1##*/} $2 $3")
+			b.MaySkip, b.Tries, b.Confirmed = api.EntrySteps, lastTry, &api.Confirmed{}
+			for range c.moves {
+				b.Confirmed.Steps = append(b.Confirmed.Steps, &api.StepRange{End: api.EntrySteps})
+			}
+			if o := m.run(b); !strings.HasPrefix(o.files["out"], c.want) || o.files["stdout"] != o.files["out"] {
+				t.Errorf("%s: it made %q and printed %q", o.GetReason(), o.files["out"], o.files["stdout"])
+			}
+		})
+	}
 }
