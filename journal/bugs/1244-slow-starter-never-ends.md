@@ -1,6 +1,6 @@
 # 1244: a slow starter with slow saves restarts at every save
 
-**Found by** an independent model tester of the fixes. A part is open.
+**Found by** an independent model tester of the fixes.
 
 **How it shows.** A `--save-signal` program that takes an interval to start, and is stopped for a second at each save, does one event for each start.
 
@@ -10,9 +10,10 @@
 
 **Fix.** If a run answered its first signal late and then had to start again, the time up to that answer counts as start-up in the attempt's later runs. Signals only come later than before, never sooner.
 
-**Test.** `TestASlowStarterWithSlowSavesGetsAnIntervalOfWorkFromEachStart`.
+A start of just under an interval gives no late answer. So after two restarts at a first save, one run is signalled as soon as it listens, and its answer is timed. Unlike in the attempt that failed, nothing of that run is kept, however it ends.
 
-**Cost.** The tester's job ends in 38 s, against 37 s on 0.5.0. If the late answer came of a long event and not of the start, a reclaim can cost that much more.
+**Test.** `TestASlowStarterWithSlowSavesGetsAnIntervalOfWorkFromEachStart`, `TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept`.
 
-**Still open.** A program whose start takes just under an interval answers on time, so nothing shows how little it has done. Asking sooner would avoid the stop, but is the attempt that failed. Its script is in `known-issues/`.
-To the pilot it looks like one that starts at once and works until it answers, which more time would put over an interval ahead.
+**Cost.** The tester's first job ends in 38 s, against 37 s on 0.5.0. The second ends in 51 s, where it had done 18 of 160 events in 70 s. One more start in such an attempt. If the late answer came of a long event and not of the start, a reclaim can cost that much more.
+
+**Limit.** A handler that saves at once, even while its program is still starting, shows nothing of the start, and gains nothing.

@@ -65,6 +65,7 @@ type Attempt struct {
 
 	shortened     time.Duration             // the interval between saves, while lost ones keep it below --save-every
 	startup       time.Duration             // of each run, which is not work that a save could keep; zero until a restart has shown it
+	barren        int                       // runs that had to start again at their first live save
 	stopped       bool                      // the program was, during this step, for long enough to time a read out
 	filled        float64                   // the share of a parcel that its finished steps' names take
 	freeUntil     atomic.Pointer[time.Time] // see startsAgain

@@ -67,6 +67,11 @@ func (l *liveSaves) open() (*os.File, fs.FileInfo) {
 	return f, info
 }
 
+// isNew reports whether what open has returned is a finished file that was not there before.
+func (l *liveSaves) isNew(f *os.File, info fs.FileInfo) bool {
+	return f != nil && (l.last == nil || !os.SameFile(info, l.lastInfo)) && !beingWritten(f)
+}
+
 // take saves the state if the program has replaced it. ctx ends when the run can no longer be trusted.
 func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken bool, err error) {
 	f, info := l.open()
@@ -77,7 +82,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	if !info.Mode().IsRegular() {
 		return false, blame("with --save-signal the checkpoint must be one file, and %s is not", l.name)
 	}
-	if l.last != nil && os.SameFile(info, l.lastInfo) || beingWritten(f) {
+	if !l.isNew(f, info) {
 		return false, nil
 	}
 	if l.doubted == nil || !os.SameFile(info, l.doubted) || !info.ModTime().Equal(l.doubted.ModTime()) {

@@ -132,6 +132,33 @@ while [ $n -lt 200 ]; do n=$((n+1)); [ -z "$asked" ] || { asked=; echo $n >new; 
 	m.run(b).gives(map[string]string{"out": "200\n"})
 }
 
+func TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept(t *testing.T) {
+	for name, c := range map[string]struct {
+		script string
+		slow   bool
+	}{
+		"slow":   {`trap 'asked=1' USR1; n=$(cat ckpt/n || echo 0); sleep 3`, true},
+		"prompt": {`n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
+		// Until it has read its state, it answers with a wrong one, or ends.
+		"unready": {`trap 'echo 100 >new; mv new ckpt/n' USR1; sleep 3 & wait; n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
+		"ending":  {`trap 'echo 100 >out; exit' USR1; sleep 3 & wait; n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, longStopsCount)
+			m.onSave = func(context.Context) error { time.Sleep(2 * longStop); return nil }
+			b := savingLive(c.script + `
+[ $n != 2 ] || [ -n "$asked" ] || { sleep 2 & wait $!; [ -n "$asked" ] || { echo $n >out; exit; }; }
+until [ $asked ]; do sleep 0.01; done; echo $((n+1)) >new; mv new ckpt/n; sleep 600`)
+			b.Program.SaveEveryS = 10
+			a := m.runner.NewAttempt(b, Options{})
+			m.finish(a).gives(map[string]string{"out": "2\n"})
+			if c.slow != (a.startup >= 2*time.Second) {
+				t.Errorf("its start is taken to last %s", a.startup)
+			}
+		})
+	}
+}
+
 // sluggish is a source that holds up every read.
 type sluggish struct{ *machine }
 

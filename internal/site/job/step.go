@@ -78,6 +78,9 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
 	var wasted time.Duration // by the runs since the last save
 	slowToStart, lost := false, 0
+	if a.timesStart() {
+		return a.runForStart(ctx, args)
+	}
 	for unsaved, interval := 0, every; ; {
 		if err := a.populate(a.state); err != nil {
 			return err

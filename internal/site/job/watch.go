@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -104,6 +103,8 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 		return nap // it is stopped until the saver has news
 	case w.lastChance > 0:
 		nap = min(nap, time.Until(w.until))
+	case w.a.timesStart():
+		nap = min(nap, w.lead()/2)
 	case w.awaiting:
 		nap = min(nap, w.at-w.asked, w.lead()/2, time.Second)
 	default:
@@ -120,10 +121,13 @@ func (w *watch) steer(ctx context.Context) error {
 	if w.interval == 0 {
 		return w.followSaves()
 	}
+	if w.a.timesStart() {
+		return w.timeStart()
+	}
 	if w.awaiting {
 		taken, err := w.live.take(ctx, w.asked)
 		w.awaiting = !taken
-		if taken && w.live.taken == 1 && w.at-w.asked > 2*w.lead()+w.margin {
+		if taken && w.live.taken == 1 && w.late(w.at-w.asked) {
 			w.lateAnswer = w.worked
 		}
 		if err != nil {
@@ -203,7 +207,7 @@ func (w *watch) terminate() syscall.Signal {
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
 	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop+w.a.runner.cfg.StopSlack {
-		w.a.startup = cmp.Or(w.a.startup, w.lateAnswer) // or each run would end as soon as it had started
+		w.noteRestart()
 		return errStopped
 	}
 	w.sentUntil = w.until
