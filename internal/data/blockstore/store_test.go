@@ -154,6 +154,8 @@ func TestRandomWorkWithPowerCuts(t *testing.T) {
 					oldIndex, _ = os.ReadFile(filepath.Join(dir, "index"))
 				}
 			}
+			s.sweeping.Wait()
+			waittest.Until(t, "the disk agrees with the index", func() bool { used, _ := s.Usage(); return onDisk(dir) <= used+minLogBytes })
 			f := files[0]
 			for range 2 { // the first pass finds the damage
 				must(t, f.fillAll(s))
