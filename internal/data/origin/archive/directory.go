@@ -150,7 +150,17 @@ func folderID(root *os.Root, folder string) string {
 		return ""
 	}
 	st := info.Sys().(*syscall.Stat_t)
-	return fmt.Sprint(st.Dev, st.Ino)
+	id := fmt.Sprint(st.Dev, st.Ino)
+	if _, err := root.Readlink(folder); err == nil {
+		return id
+	}
+	above, err := root.Stat(path.Dir(folder))
+	if err != nil {
+		return ""
+	} else if above.Sys().(*syscall.Stat_t).Dev != st.Dev {
+		return id + topOfDisk
+	}
+	return id
 }
 
 // walk follows symlinks, but not back into a folder that it is in. A link that

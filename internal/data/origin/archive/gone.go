@@ -18,6 +18,9 @@ import (
 // A holder is a folder of one volume, when it had a file under it.
 type holder struct{ volume, folder, id string }
 
+// topOfDisk ends the id of a folder that is on another device than the one above it.
+const topOfDisk = " top"
+
 // An identifier is a volume that may know its folders' devices and inodes.
 type identifier interface {
 	// identify returns "" if it does not.
@@ -32,12 +35,26 @@ func (hs holders) file(h holder) string {
 	return filepath.Join(string(hs), fmt.Sprintf("%x/%x", name[:1], name[1:16]))
 }
 
-func (hs holders) has(h holder) bool {
-	if hs == "" || h.id == "" {
-		return false
+// id returns the one that a folder had, or "".
+func (hs holders) id(h holder) string {
+	if hs == "" {
+		return ""
 	}
 	id, _ := os.ReadFile(hs.file(h))
-	return string(id) == h.id
+	return string(id)
+}
+
+func (hs holders) has(h holder) bool { return h.id != "" && hs.id(h) == h.id }
+
+// diskBetween returns the mount point of a disk that a name has been on, below a folder, or "".
+// Automounters and ZFS take a mount point away with its disk, so that the folder above says nothing of its files.
+func (hs holders) diskBetween(v volume, folder, name string) string {
+	for ; name != folder; name = path.Dir(name) {
+		if strings.HasSuffix(hs.id(holder{volume: v.String(), folder: name}), topOfDisk) {
+			return name
+		}
+	}
+	return ""
 }
 
 func (hs holders) add(h holder) {

@@ -42,3 +42,31 @@ func TestPlainHTTPShowsACopyGoneUnlessItsFolderIsBare(t *testing.T) {
 	check(t, os.Remove(dir+"/kept/g"))
 	areGone(t, a, map[string]bool{"purged/a/f": false}) // it serves nothing at all
 }
+
+// /dev/shm is a disk that needs no mounting. It goes away when the archive's root is made to lead elsewhere.
+func TestADiskThatLeavesWithItsMountPointIsNotTakenForDeleted(t *testing.T) {
+	folder, err := os.MkdirTemp("/dev/shm", "tess")
+	check(t, err)
+	defer os.RemoveAll(folder)
+	dir, name := t.TempDir(), folder[1:]+"/f"
+	put(t, "/"+name, "x")
+	put(t, folder+"/other", "x")
+	check(t, os.Symlink("/", dir+"/root"))
+	a := open(t, Config{Location: dir + "/root", Folders: t.TempDir()})
+	entry(t, a, name, "")
+	check(t, os.Remove("/"+name))
+	answers(t, a, name, ErrMissing)
+
+	check(t, errors.Join(os.MkdirAll(dir+"/bare/dev", 0o755), os.Remove(dir+"/root"), os.Symlink("bare", dir+"/root")))
+	a = open(t, Config{Location: dir + "/root", Folders: string(a.(*guarded).holders)})
+	areGone(t, a, map[string]bool{name: false})
+	put(t, dir+"/bare/dev/beside", "x")
+	entry(t, a, "dev", "")
+	areGone(t, a, map[string]bool{name: false, "dev/shm": false})
+	check(t, os.Remove(dir+"/bare/dev/beside"))
+	a = open(t, Config{Location: dir + "/root", Folders: string(a.(*guarded).holders)})
+	areGone(t, a, map[string]bool{name: false, "dev/beside": true})
+
+	put(t, dir+"/bare/dev/shm/retired", "")
+	answers(t, a, name, ErrMissing)
+}

@@ -137,9 +137,11 @@ func (g *guarded) prove(ctx context.Context, name string, below bool) error {
 	return missing(name)
 }
 
-// lacks is absent, but takes a folder's word from a moment ago.
+// lacks is absent, but takes a folder's word from a moment ago, and none for a disk that was mounted below it.
 func (g *guarded) lacks(ctx context.Context, v volume, name string) error {
-	return absent(v, name, func(folder, child string) (map[string]bool, error) {
+	var nearest string
+	err := absent(v, name, func(folder, child string) (map[string]bool, error) {
+		nearest = folder
 		key := [2]string{v.String(), folder}
 		g.mu.Lock()
 		maps.DeleteFunc(g.recent, func(_ [2]string, f seenFolder) bool { return time.Since(f.at) > proofLife })
@@ -154,6 +156,10 @@ func (g *guarded) lacks(ctx context.Context, v volume, name string) error {
 		g.recent[key] = seenFolder{entries, time.Now()}
 		return entries, err
 	})
+	if disk := g.holders.diskBetween(v, nearest, name); disk != "" && (err == nil || errors.As(err, &emptyFolder{})) {
+		return unproven(name, "a disk was mounted at %q on %s, and is not now. If it is gone for good, make that folder and put a file in it", disk, v)
+	}
+	return err
 }
 
 // absent returns nil only if the volume's folders show that it has nothing of that name.
