@@ -39,7 +39,7 @@ type storedTree struct {
 func gather(send []File, imagePath string) (*attachments, error) {
 	l := &attachments{imageName: "image"}
 	if len(send) > 0 {
-		l.bundle = &tree{limits: filetree.Limits{Bytes: MaxSendBytes, Files: MaxSendFiles}, links: keepInnerLinks}
+		l.bundle = &tree{limits: sendLimits(), links: keepInnerLinks}
 		if err := l.bundle.addAll(send); err != nil {
 			return nil, err
 		}
@@ -65,6 +65,8 @@ func gather(send []File, imagePath string) (*attachments, error) {
 	}
 	return l, nil
 }
+
+func sendLimits() filetree.Limits { return filetree.Limits{Bytes: MaxSendBytes, Files: MaxSendFiles} }
 
 // Check reports what Submit would find wrong with the local files, without sending them.
 func (s Submission) Check() error {

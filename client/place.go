@@ -63,8 +63,10 @@ func (p placer) place(local string) ([]string, error) {
 		return []string{condor.RootDir + abs[1:]}, nil
 	case p.condor && typed == "." && p.has(path.Clean(condor.HereDir)):
 		return []string{path.Clean(condor.HereDir)}, nil
-	case top == ".":
+	case top == "." && p.condor:
 		return []string{top}, nil
+	case top == ".":
+		return p.placeContents(local, abs)
 	}
 	spots := p.spots(abs, typed)
 	if transfers := condor.Transfers(p.has); p.condor && transfers.Known() && p.has(top) {
@@ -93,6 +95,35 @@ func (p placer) place(local string) ([]string, error) {
 		names = append(names, top)
 	}
 	return names, nil
+}
+
+// placeContents places the contents of a folder such as ".". They go to the top, unless the task has a folder under the end of its path.
+// Then they go to the one of those places which has nothing that the local folder lacks.
+func (p placer) placeContents(local, abs string) ([]string, error) {
+	places := []string{"."}
+	for _, end, found := strings.Cut(abs, "/"); found; _, end, found = strings.Cut(end, "/") {
+		if p.isFolder(end) {
+			places = append(places, end)
+		}
+	}
+	fitting := slices.DeleteFunc(slices.Clone(places), func(place string) bool {
+		for name := range p.entries {
+			if path.Dir(name) != place {
+				continue
+			}
+			if _, err := os.Lstat(filepath.Join(abs, path.Base(name))); err != nil {
+				return true
+			}
+		}
+		return false
+	})
+	switch {
+	case len(places) == 1:
+		return places, nil
+	case len(fitting) == 1:
+		return fitting, nil
+	}
+	return nil, fmt.Errorf("%w, or --send-as .=%s", unclear(local, places[1], "the top"), local)
 }
 
 // placeInput settles the names of a file for the jobs of a submit file, which get only the inputs that they name.

@@ -146,7 +146,7 @@ func (p placer) resending(send []File) (_ *resending, err error) {
 		}
 	}
 	for _, f := range unnamed {
-		if err := r.checkCopies(f); err != nil {
+		if err := r.checkCopies(f, p.spells); err != nil {
 			return nil, invalid(err)
 		}
 	}

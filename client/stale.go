@@ -8,14 +8,20 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"example.org/tess/internal/platform/localpath"
 )
 
 // replaces reports whether a name is, or lies in, one of the new files and folders.
 func (r *resending) replaces(name string) bool {
-	return slices.ContainsFunc(r.files, func(f File) bool { return strings.HasPrefix(name+"/", f.Name+"/") })
+	return slices.ContainsFunc(r.files, func(f File) bool {
+		if f.Name == "." {
+			first, _, _ := strings.Cut(name, "/")
+			_, err := os.Lstat(localpath.From(f.Path, first))
+			return err == nil
+		}
+		return strings.HasPrefix(name+"/", f.Name+"/")
+	})
 }
 
 // checkFolders refuses a new file that would turn one of the task's links or files into a folder, and so hide what a link leads to.
@@ -35,47 +41,70 @@ func (r *resending) checkFolders() error {
 	return nil
 }
 
-// checkCopies refuses a new file or folder if the task may have been sent one of its changed files under a shorter name too,
-// which the jobs would go on reading. Such a copy has the same contents and date, and no other local source.
-func (r *resending) checkCopies(f File) error {
-	abs, err := localpath.Abs(f.Path)
-	if err != nil {
+// checkCopies refuses a new file or folder if the task may have been sent one of its changed files under another name too,
+// which the jobs would go on reading. That is so unless the other has a local source of its own. It is so in any case
+// if the command spells out a longer path to it, since a submission sends such a path under both names.
+func (r *resending) checkCopies(f File, spelt func(name string) bool) error {
+	incoming := &tree{limits: sendLimits(), links: keepInnerLinks}
+	if err := incoming.addAll([]File{f}); err != nil {
 		return err
 	}
+	left := map[string][]string{} // the files that stay, by contents and date
 	for _, name := range slices.Sorted(maps.Keys(r.entries)) {
-		if !strings.HasPrefix(name+"/", f.Name+"/") || !r.entries[name].IsFile() {
+		if r.entries[name].IsFile() && !r.replaces(name) {
+			key := r.contents(name, true)
+			left[key] = append(left[key], name)
+		}
+	}
+	for _, e := range incoming.sorted() {
+		if !e.IsFile() {
 			continue
 		}
-		local := abs + name[len(f.Name):]
-		for _, short, found := strings.Cut(name, "/"); found; _, short, found = strings.Cut(short, "/") {
-			if r.has(short) && !r.replaces(short) && r.contents(short, true) == r.contents(name, true) && r.hasChanged(name, local) && !r.hasOwnSource(short, local) {
+		name := e.Path()
+		first, _, _ := strings.Cut(name, "/")
+		for _, other := range r.formerCopies(e, left) {
+			above, longer := strings.CutSuffix(other, "/"+name)
+			if longer && spelt(above+"/"+first) || !r.hasOwnSource(other, e.Local) {
 				return fmt.Errorf("the task's %s may be a copy of %s: add --send-as %[1]s=%[3]s to replace it too, or give --send-as %[4]s=%[5]s to leave it",
-					short, name, localpath.Clean(f.Path)+name[len(f.Name):], f.Name, f.Path)
+					other, name, e.Local, f.Name, f.Path)
 			}
 		}
 	}
 	return nil
 }
 
-// hasChanged reports whether a local file exists, and differs from a sent one. Only its size and date tell.
-func (r *resending) hasChanged(name, local string) bool {
-	info, err := os.Stat(local)
-	return err == nil && !r.isAsSent(name, info)
+// formerCopies lists the files among those that stay which may be earlier versions of a new one: those with the contents and date
+// of what it replaces, or if it replaces no file, those under an end of its name.
+func (r *resending) formerCopies(e entry, left map[string][]string) (names []string) {
+	old := e.Path()
+	for hops := 0; r.entries[old].GetTarget() != nil && hops < 40; hops++ {
+		old = path.Join(path.Dir(old), string(r.entries[old].GetTarget()))
+	}
+	if r.has(old) && r.entries[old].IsFile() {
+		names = left[r.contents(old, true)]
+	} else {
+		for _, end, found := strings.Cut(e.Path(), "/"); found; _, end, found = strings.Cut(end, "/") {
+			if r.has(end) && r.entries[end].IsFile() && !r.replaces(end) {
+				names = append(names, end)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return r.isAsSent(name, e.size, e.ModifiedNs) })
 }
 
-func (r *resending) isAsSent(name string, info os.FileInfo) bool {
-	e := r.entries[name]
-	return info.Size() == e.Size() && info.ModTime().Equal(time.Unix(0, e.GetModifiedNs()))
+// isAsSent reports whether a local file is a sent one. Only its size and date tell.
+func (r *resending) isAsSent(name string, size, modifiedNs int64) bool {
+	return size == r.entries[name].Size() && modifiedNs == r.entries[name].GetModifiedNs()
 }
 
 // hasOwnSource reports whether a sent file lies unchanged under its name in the working folder, or in one above another file.
 func (r *resending) hasOwnSource(name, other string) bool {
 	folders := []string{"."}
-	for folder := other; folder != "/"; folders = append(folders, folder) {
+	for folder, _ := localpath.Abs(other); filepath.Dir(folder) != folder; folders = append(folders, folder) {
 		folder = filepath.Dir(folder)
 	}
 	return slices.ContainsFunc(folders, func(folder string) bool {
 		info, err := os.Stat(filepath.Join(folder, name))
-		return err == nil && r.isAsSent(name, info)
+		return err == nil && r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
 	})
 }

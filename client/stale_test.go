@@ -27,18 +27,75 @@ func TestAResendingLeavesNoCopyStale(t *testing.T) {
 		{changed: "ana/up/cuts", send: []File{{Path: "ana", Name: "ana"}}},
 	} {
 		t.Chdir(t.TempDir())
-		for _, name := range strings.Fields(c.changed + " " + c.asSent) {
-			err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte("1"), 0o600))
-			if name == c.asSent {
-				err = errors.Join(err, os.Chtimes(name, time.Time{}, time.Unix(1, 0)))
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-		}
+		writeLocal(t, c.changed, c.asSent)
 		_, err := placer{sentFiles: sentOf(t, sent)}.resending(c.send)
 		if (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--send-as cuts=ana/up/cuts") {
 			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestAResendingFindsCopiesUnderAnyName(t *testing.T) {
+	for _, c := range []struct {
+		sent, command   string
+		changed, asSent string // local files
+		in, send        string
+		want            string // the names, or a part of the refusal
+	}{
+		{sent: "common/cuts=1 sr/mine=1", changed: "common/cuts sr/mine", send: "common/cuts", want: "--send-as sr/mine=common/cuts"},
+		{sent: "common/cuts=1 sr/mine=1", changed: "common/cuts", asSent: "sr/mine", send: "common/cuts", want: "common/cuts"},
+		{sent: "fit=1 bin/fit=1", command: "sh bin/fit", changed: "fixes/fit", asSent: "bin/fit", send: "fixes/fit", want: "--send-as bin/fit=fixes/fit"},
+		{sent: "fit=1 bin/fit=1", command: "sh bin/fit", changed: "bin/fit", send: "bin/fit", want: "bin/fit fit"},
+		{sent: "fit=1 bin/fit=1", command: "sh fit", changed: "fixes/fit", asSent: "bin/fit", send: "fixes/fit", want: "fit"},
+		{sent: "fit=1", changed: "ana/fit", send: ".", want: "--send-as fit=ana/fit"},
+		{sent: "fit=1", changed: "ana/fit fit", send: ".", want: "."},
+		{sent: "fit=1 ana/cards/x", changed: "ana/fit ana/cards/x", send: "ana", want: "--send-as fit=ana/fit"},
+		{sent: "fit=1 ana/cards/x", changed: "ana/cards/x", asSent: "ana/fit", send: "ana", want: "ana"},
+		{sent: "ana/fit", changed: "ana/fit", in: "ana", send: ".", want: "ana"},
+		{sent: "run lib/fit", changed: "run lib/fit", in: "lib", send: ".", want: "lib"},
+		{sent: "run ana/init", changed: "ana/run ana/ana/init", in: "ana", send: ".", want: "."},
+		{sent: "ana/run ana/ana/init", changed: "ana/run ana/ana/init", in: "ana", send: ".", want: "--send-as ana=., or --send-as .=."},
+	} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, c.changed, c.asSent)
+		t.Chdir("./" + c.in)
+		var names []string
+		r, err := placer{sentFiles: sentOf(t, c.sent), command: []string{c.command}}.resending([]File{{Path: c.send}})
+		for i := 0; err == nil && i < len(r.files); i++ {
+			names = append(names, r.files[i].Name)
+		}
+		if err == nil && strings.Join(names, " ") != c.want || err != nil && !(strings.HasPrefix(c.want, "--") && strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%+v: got %q, %v", c, names, err)
+		}
+	}
+}
+
+func TestAResentLinkLeavesNoTargetStale(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeLocal(t, "common/cuts", "")
+	sent := sentOf(t, "common/cuts=1 sr/other")
+	sent.entries["sr/cuts"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("../common/cuts")}
+	if err := errors.Join(os.Mkdir("sr", 0o700), os.Symlink("../common/cuts", "sr/cuts")); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := (placer{sentFiles: sent}).resending([]File{{Path: "sr"}}); err == nil || !strings.Contains(err.Error(), "--send-as common/cuts=sr/cuts") {
+		t.Errorf("got %v", err)
+	}
+	if _, err := (placer{sentFiles: sent}).resending([]File{{Path: "common/cuts"}}); err != nil {
+		t.Error(err)
+	}
+}
+
+// writeLocal makes files, of which one may have the size and date that sentOf gives those with the mark 1.
+func writeLocal(t *testing.T, changed, asSent string) {
+	t.Helper()
+	for _, name := range strings.Fields(changed + " " + asSent) {
+		err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o700), os.WriteFile(name, []byte("1"), 0o600))
+		if name == asSent {
+			err = errors.Join(err, os.Chtimes(name, time.Time{}, time.Unix(1, 0)))
+		}
+		if err != nil {
+			t.Fatal(err)
 		}
 	}
 }

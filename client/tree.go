@@ -43,6 +43,7 @@ type tree struct {
 	bytes   int64
 	limits  filetree.Limits
 	links   linkRule
+	root    File     // that is being added
 	skip    []string // local paths that are left out of their folders
 }
 
@@ -103,6 +104,7 @@ func (t *tree) addAll(files []File) error {
 		} else if f.Path == "" {
 			err = t.put(dataEntry(name, true, f.Data, undated()))
 		} else {
+			t.root = f
 			err = t.follow(f.Path, name, nil)
 		}
 		if missing, ok := errors.AsType[*fs.PathError](err); ok {
@@ -146,7 +148,7 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 		if slices.Contains(t.skip, childLocal) {
 			continue
 		}
-		if target := t.keptLink(childLocal, children[i]); target != "" {
+		if target := t.keptLink(childLocal, name, children[i]); target != "" {
 			e := newEntry(childName, filetree.Entry_KIND_LINK, childLocal)
 			e.Target = []byte(target)
 			err = t.put(e)
@@ -157,10 +159,10 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	return err
 }
 
-// keptLink returns the target of a link that is sent as a link, or "". An inner link points to its
-// own folder or below, as lib.so does to lib.so.1, so it arrives with its target. One that leads
+// keptLink returns the target of a link that is sent as a link, or "". An inner link points into the
+// folder that is sent, as lib.so does to lib.so.1, so it arrives with its target. One that leads
 // nowhere here, or into CVMFS, is meant for what the grid's machines have.
-func (t *tree) keptLink(local string, e fs.DirEntry) string {
+func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
 	if e.Type() != fs.ModeSymlink || t.links == keepNoLinks {
 		return ""
 	}
@@ -169,7 +171,36 @@ func (t *tree) keptLink(local string, e fs.DirEntry) string {
 	if t.links == keepAllLinks || filepath.IsLocal(target) || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/") {
 		return target
 	}
-	return ""
+	return t.wayWithin(local, folder, target)
+}
+
+// wayWithin returns a relative target for a link that arrives in a folder, if it leads to something that is sent with it.
+// A copy in its place would miss what a job writes there.
+func (t *tree) wayWithin(local, folder, target string) string {
+	below := func(local string) string {
+		way, _ := filepath.Rel(physical(t.root.Path), physical(local))
+		return way
+	}
+	from, to := below(filepath.Dir(local)), below(local)
+	switch {
+	case !filepath.IsLocal(from) || path.Join(t.root.name(), from) != folder: // it lies behind a link that was followed
+		return ""
+	case to == "." || strings.HasPrefix(from+"/", to+"/"): // a loop
+		return ""
+	case !path.IsAbs(target) && target == path.Clean(target) && filepath.IsLocal(path.Join(from, target)):
+		return target
+	case !filepath.IsLocal(to):
+		return ""
+	}
+	way, _ := filepath.Rel(from, to)
+	return way
+}
+
+// physical returns the absolute path to a file that has no link in it, or "".
+func physical(local string) string {
+	abs, _ := localpath.Abs(local)
+	resolved, _ := filepath.EvalSymlinks(abs)
+	return resolved
 }
 
 func (t *tree) put(e entry) error {

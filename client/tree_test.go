@@ -1,0 +1,36 @@
+package client
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestALinkWithinASentFolderStaysALink(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	writeLocal(t, "gen/seed gen/sub/x gen/run/y outside/z", "")
+	links := []struct{ at, target, sent, want string }{
+		{"gen/run/seed", "../seed", "gen/run/seed", "../seed"},
+		{"gen/run/bin", "../sub", "gen/run/bin", "../sub"},
+		{"gen/run/whole", filepath.Join(dir, "gen/sub/x"), "gen/run/whole", "../sub/x"},
+		{"gen/run/round", "../../gen/seed", "gen/run/round", "../seed"},
+		{"gen/run/z", "../../outside/z", "gen/run/z", ""},
+		{"gen/ext", "../outside", "gen/ext", ""},
+		{"outside/back", "../gen/run", "gen/ext/back/seed", ""},
+	}
+	for _, l := range links {
+		if err := os.Symlink(l.target, l.at); err != nil {
+			t.Fatal(err)
+		}
+	}
+	sent, err := gather([]File{{Path: "gen"}}, "")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, l := range links {
+		if e := sent.bundle.entries[l.sent]; e.Entry == nil || string(e.GetTarget()) != l.want {
+			t.Errorf("%+v: got %v", l, e.Entry)
+		}
+	}
+}
