@@ -100,10 +100,12 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 		if !ok || !kept && slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
 			continue
 		}
-		if name == "PATH" { // its bin, and what the scripts added
-			value = strings.Join(slices.Insert(slices.DeleteFunc(filepath.SplitList(value), func(d string) bool {
-				return d == dir+"/bin" || slices.Contains(filepath.SplitList(system), d)
-			}), 0, dir+"/bin"), ":")
+		if name == "PATH" { // its bin and what the scripts added, in their order
+			folders := slices.DeleteFunc(filepath.SplitList(value), func(d string) bool { return d != dir+"/bin" && slices.Contains(filepath.SplitList(system), d) })
+			if !slices.Contains(folders, dir+"/bin") {
+				folders = append(folders, dir+"/bin")
+			}
+			value = strings.Join(folders, ":")
 		}
 		env[name] = moved(value, prefix, dir, physical)
 	}

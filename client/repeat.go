@@ -50,9 +50,9 @@ func (c *Client) outdated(ctx context.Context, task uint64, asked ...string) (wa
 	return warnings
 }
 
-// unversioned warns of a repeated request whose listed jobs name inputs, and no dataset whose version could be compared.
+// unversioned warns of a repeated request whose listed jobs name inputs, which need not be in a dataset whose version could be compared.
 func unversioned(task uint64, spec *api.TaskSpec) []string {
-	if len(spec.GetDatasets()) > 0 || !slices.ContainsFunc(spec.GetJobs(), func(j *api.JobSpec) bool { return len(j.GetInputs()) > 0 }) {
+	if !slices.ContainsFunc(spec.GetJobs(), func(j *api.JobSpec) bool { return len(j.GetInputs()) > 0 }) {
 		return nil
 	}
 	return []string{fmt.Sprintf("the key belongs to task %d, whose jobs have their inputs as they were then: use another key to run anew", task)}

@@ -61,7 +61,7 @@ func TestCondaVariablesAreThoseOfActivation(t *testing.T) {
 		"env-2024/conda-meta/state":            `{"env_vars": {"BLIND": "***unset***", "PDF": "/mine", "THREADS": 4, "GONE": "1"}}`,
 		"env-2024/etc/conda/env_vars.d/a.json": `{"BLIND": "1", "PRECISION": "single", "PDF": "/theirs"}`,
 		"env-2024/etc/conda/env_vars.d/b.json": `{"PRECISION": "double"}`,
-		"env-2024/etc/conda/activate.d/a.sh": `unset GONE; export PDF=/package:$PDF REAL=$/env-2024/share ` +
+		"env-2024/etc/conda/activate.d/a.sh": `unset GONE; export PATH=$CONDA_PREFIX/patched:$PATH:/last PDF=/package:$PDF REAL=$/env-2024/share ` +
 			`FLAGS="-I$CONDA_PREFIX/include $CONDA_PREFIX:$CONDA_PREFIX" OTHER=$/env-data:/mnt$/env`,
 	})
 	_, info, err := readSoftware(t.Context(), root+"/env", SoftwareOptions{At: "/opt/e"})
@@ -69,7 +69,7 @@ func TestCondaVariablesAreThoseOfActivation(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := map[string]string{
-		"CONDA_PREFIX": "/opt/e", "PDF": "/package:/mine", "THREADS": "4", "PRECISION": "double", "REAL": "/opt/e/share",
+		"PATH": "/opt/e/patched:/opt/e/bin:/last", "CONDA_PREFIX": "/opt/e", "PDF": "/package:/mine", "THREADS": "4", "PRECISION": "double", "REAL": "/opt/e/share",
 		"FLAGS": "-I/opt/e/include /opt/e:/opt/e", "OTHER": root + "/env-data:/mnt" + root + "/env",
 	}
 	for name, value := range want {

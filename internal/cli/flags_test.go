@@ -35,3 +35,25 @@ func TestNoFlagIsDroppedOrReadAsOctal(t *testing.T) {
 		t.Errorf("two values of a variable: exit %d, %s", code, &said)
 	}
 }
+
+func TestAStrayWordDoesNotBecomeTheCommand(t *testing.T) {
+	for line, stray := range map[string]bool{
+		"--stream true --output h -- sh a":  true,
+		"--stream true sh a":                true,
+		"--dataset a b --private -- sh a":   true,
+		"--file t.yaml --dataset a b":       true,
+		"--stream -- true":                  false,
+		"--stream -- grep -- a b":           false,
+		"--count 2 true":                    false,
+		"--stream python3 a.py --output h":  false,
+		"--file t.yaml -- python3 other.py": false,
+	} {
+		cmd, args, err := newRootCommand().Find(strings.Fields("submit " + line))
+		if err != nil || cmd.ParseFlags(args) != nil {
+			t.Fatal(line, err)
+		}
+		if err := cmd.PreRunE(cmd, cmd.Flags().Args()); (err != nil && strings.Contains(err.Error(), "belongs to no flag")) != stray {
+			t.Errorf("%s: got %v", line, err)
+		}
+	}
+}

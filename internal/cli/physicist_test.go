@@ -202,7 +202,7 @@ jobs:
 
 func failureAndRetry(u user) {
 	u.write("word", "mended")
-	u.write("src/job.sh", `echo "try $TESS_ATTEMPT"; [ $TESS_JOB != 1 ] || { echo broken >&2; exit 3; }`)
+	u.write("src/job.sh", `echo "try $TESS_ATTEMPT"; touch made; [ $TESS_JOB != 1 ] || { echo broken >&2; exit 3; }`)
 	task := u.Run("submit", "--count", "3", "--no-hold", "--send", "src/job.sh", "--send", "word", "--", "sh", "src/job.sh")
 	u.fails(1, "2 of 3 jobs committed, 1 failed", "wait", task)
 	u.contains(u.Run("why", task), "3")
@@ -212,7 +212,7 @@ func failureAndRetry(u user) {
 	u.fails(1, "no job 7", "logs", task+".7")
 	u.fails(1, "--partial", "get", task, "out")
 	u.fails(1, task, "dataset", "add", "early", "--from-task", task, "--glob", "stdout")
-	merge := u.Run("merge", task, "--output", "stdout", "--", "cp", "{parts}", "{output}")
+	merge := u.Run("merge", task, "--output", "made", "--", "cp", "{parts}", "{output}")
 	u.fails(1, "task "+task+", which has failed", "wait", merge)
 	u.Run("cancel", merge)
 	u.Run("get", task, "out", "--partial")

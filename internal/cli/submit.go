@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
@@ -51,6 +52,9 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 
 	var submission client.Submission
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		if err := checkNoStrayWord(cmd, args, taskFile+condorFile != ""); err != nil {
+			return err
+		}
 		given.Command = args
 		submission, err = gatherTask(cmd, &given, taskFile, condorFile)
 		return err
@@ -63,6 +67,19 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 		warnUnsaved(cmd, submission.Spec, task)
 		return announce(cmd, c, task, err, *wait)
 	})
+}
+
+// checkNoStrayWord refuses a command that no "--" introduces, if it may be a word among the flags. The later flags would be its arguments.
+func checkNoStrayWord(cmd *cobra.Command, args []string, fromFile bool) error {
+	if len(args) == 0 || cmd.ArgsLenAtDash() == 0 {
+		return nil
+	}
+	isValue, switched := args[0] == "true" || args[0] == "false", false
+	cmd.Flags().Visit(func(f *pflag.Flag) { switched = switched || f.NoOptDefVal != "" })
+	if fromFile || slices.Contains(args, "--") || isValue && switched {
+		return fmt.Errorf("%q belongs to no flag: a switch takes no value, other flags take one each, and the command follows --", args[0])
+	}
+	return nil
 }
 
 // gatherTask combines the flags with the file, if one is named.

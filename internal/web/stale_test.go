@@ -30,6 +30,7 @@ func TestThePageAgreesWithTheCommands(t *testing.T) {
 	shows("", "leaves out 1 failed step")
 	shows("task?id="+skipping, "leaves out 1 failed step")
 	shows("job?job=0&task="+skipping, "Left out")
+	shows("task?id="+g.Run("merge", skipping, "--wait", "--output", "out", "--", "sh", "-c", "cat {parts} >{output}"), "Left out")
 
 	chatty := g.Run("submit", "--", "sh", "-c", "seq 1500000; echo new'e'st; sleep 600")
 	shows("job?job=0&task="+chatty, "1500000\nnewest\n</pre>")

@@ -81,3 +81,53 @@ def test_steps_do_not_share_what_root_draws_at_its_import(tmp_path):
 def test_no_step_follows_a_failure_or_what_cannot_be_undone(tmp_path, ending, code):
     assert stay(tmp_path, HEAD + "open(out, 'w').close()\n" + ending) == code
     assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
+
+
+def staying(folder, script, **options):
+    """Start a script under tess.stay with named pipes, beside a file that the command has set up."""
+    for name in ("work", "tmp"):
+        (folder / name).mkdir()
+    (folder / "work/script.py").write_text(script)
+    (folder / "work/card").write_text("25")
+    env = {**os.environ, "TMPDIR": f"{folder}/tmp", "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
+    for name in ("TESS_ASK", "TESS_STEP"):
+        env[name] = f"{folder}/{name}"
+        os.mkfifo(env[name])
+    main = "from tess import fresh; fresh.TEMPORARY = []; import runpy; runpy.run_module('tess.stay', None, '__main__')"
+    program = subprocess.Popen(
+        [sys.executable, "-c", main, "script.py", "{slice}"], cwd=folder / "work", env=env, **options
+    )
+    return program, open(env["TESS_ASK"], "rb", 0), open(env["TESS_STEP"], "r+b", 0)
+
+
+def test_no_step_is_taken_once_a_set_up_file_has_gone(tmp_path):
+    program, asks, steps = staying(tmp_path, HEAD + "open(out, 'w').close()")
+    with asks, steps:
+        asks.readline()
+        steps.write(b"0 0 0 0 \n")
+        asks.readline()
+        (tmp_path / "work/card").unlink()
+        steps.write(b"0 1 0 0 \n")
+        assert asks.readline() == b""
+        assert program.wait() == 0
+        assert steps.readline() == b"0 1 0 0 \n"
+    assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
+
+
+@pytest.mark.parametrize(("piped", "served"), [(False, 3), (True, 1)])
+def test_every_step_reads_all_of_standard_input(tmp_path, piped, served):
+    (tmp_path / "in").write_text("25")
+    with open(tmp_path / "in") as file:
+        script = HEAD + "open(out, 'w').write(sys.stdin.read())"
+        program, asks, steps = staying(tmp_path, script, stdin=subprocess.PIPE if piped else file)
+    if piped:
+        program.stdin.write(b"25")
+        program.stdin.close()
+    with asks, steps:
+        for step in range(3):
+            if asks.readline():
+                steps.write(b"0 %d 0 0 \n" % step)
+        asks.readline()
+    program.kill()
+    program.wait()
+    assert [path.read_text() for path in tmp_path.glob("out*")] == ["25"] * served

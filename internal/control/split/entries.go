@@ -5,12 +5,22 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 // checkEntries holds the rules of --entries and --stay-up that are the same for every job.
 func checkEntries(spec *api.TaskSpec) error {
 	p := spec.GetProgram()
 	tree := p.GetEntries()
+	if p.GetStayUp() {
+		placeholders := []string{"{input}", "{slice}"}
+		if tree != "" {
+			placeholders = append(placeholders, "{first}", "{last}")
+		}
+		if err := cmdline.CheckStaying(p.GetCommand(), placeholders); err != nil {
+			return invalid("with --stay-up, %s: move that into the program, or leave --stay-up out", err)
+		}
+	}
 	switch {
 	case p.GetStayUp() && p.GetCheckpoint() != "":
 		return invalid("--stay-up and --checkpoint exclude each other: a program that stays up is saved at the end of each step")

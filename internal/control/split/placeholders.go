@@ -1,7 +1,6 @@
 package split
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -100,9 +99,22 @@ func reserved() []string {
 	return []string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}
 }
 
+func (s site) filled(labels []string) []string {
+	return slices.Concat(s.fills, []string{"job", "dataset", "slices"}, labels)
+}
+
+// leaves reports whether some part of the task has a name in braces and does not fill it.
+func (c *braceCheck) leaves(name string, labels []string) bool {
+	return slices.ContainsFunc(c.shared, func(s site) bool {
+		return (s.fills == nil || !slices.Contains(s.filled(labels), name)) && slices.ContainsFunc(s.braces, func(b cmdline.Brace) bool { return b.Name == name })
+	})
+}
+
 func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []string) error {
-	filled := slices.Concat(s.fills, []string{"job", "dataset", "slices"}, labels)
+	filled := s.filled(labels)
 	switch fills := s.fills != nil && slices.Contains(filled, b.Name); {
+	case fills && slices.Contains(c.spec.GetText(), b.Name) && c.spec.GetProgram().GetResult() == "" && !c.leaves(b.Name, labels):
+		return invalid("--text cannot keep {%s} from being filled in %s: rename the program's own, or put that code in a sent file", b.Name, s.what)
 	case fills && b.Name == "dataset" && dataset == "":
 		return invalid("%s has {dataset}, and a job has no one dataset to fill it with: name those of its inputs with --dataset, or use a label", s.what)
 	case fills && b.Name == "dataset" && strings.Contains(dataset, severalDatasets):
@@ -121,8 +133,12 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 	switch {
 	case s.fills == nil && (near != "" || slices.Contains(reserved(), b.Name)):
 		why = "nothing is filled in there"
+		meant := near
+		if slices.Contains(reserved(), b.Name) {
+			meant = b.Name
+		}
 		if variable, isEnv := strings.CutPrefix(s.what, "--env "); isEnv {
-			why += fmt.Sprintf(", so start the command with env %s={%s}", variable, cmp.Or(near, b.Name))
+			why += fmt.Sprintf(", so start the command with env %s={%s}", variable, meant)
 		}
 	case slices.Contains(c.labels, b.Name):
 		why = "some jobs have no such label"
@@ -158,7 +174,7 @@ func CheckBracesEarly(spec *api.TaskSpec) error {
 	possible := map[string]string{}
 	for _, s := range newBraceCheck(spec, nil).shared {
 		for _, b := range s.braces {
-			if s.fills != nil && !slices.Contains(reserved(), b.Name) {
+			if s.fills != nil && !slices.Contains(reserved(), b.Name) && !slices.Contains(spec.GetText(), b.Name) {
 				possible[b.Name] = ""
 			}
 		}

@@ -46,6 +46,8 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	switch {
 	case !isInside(req.GetOutput()) || strings.ContainsAny(req.GetOutput(), `*?[\{`):
 		return nil, invalid("--output %q is not the name of one output file", req.GetOutput())
+	case slices.Contains([]string{"stdout", "stderr"}, path.Base(req.GetOutput())):
+		return nil, invalid("a merge cannot make a file named %s, which is kept for what it prints: to join logs, submit with --input-task, --glob and --gather", path.Base(req.GetOutput()))
 	case !uses(req.GetCommand(), "{parts}"):
 		return nil, invalid("the command does not use {parts}, as in `hadd {output} {parts}`")
 	case uses(req.GetCommand(), "{input}"):

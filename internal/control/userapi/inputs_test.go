@@ -41,6 +41,12 @@ func TestAChainGetsAllItsInputs(t *testing.T) {
 		g.result("got/0/step-1/out/h")
 	})
 
+	t.Run("and no folder of the program's own for a step", func(t *testing.T) {
+		g := all.with(t)
+		task := g.Run("submit", "--wait", "--", "sh", "-c", "mkdir step-gen step-reco; touch step-gen/o step-reco/o")
+		g.refuses("has no output", "merge", task, "--output", "o", "--", "sh", "-c", "cat {parts} >{output}")
+	})
+
 	t.Run("in step order", func(t *testing.T) {
 		g := all.with(t)
 		task := g.Run("submit", "--count", "2", "--slices", "12", "--keep-steps", "--output", "n", "--wait", "--", "sh", "-c", "printf {slice}, > n")

@@ -279,8 +279,8 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.
 func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name string) (parts []*api.File, err error) {
 	err = svc.fetchFiles(ctx, outputs, name, func(_ *output, member string) bool {
-		step, rest, _ := strings.Cut(member, "/")
-		return member == name || rest == name && strings.HasPrefix(step, "step-")
+		_, rest, _ := api.CutStep(member)
+		return rest == name
 	})
 	for _, o := range outputs {
 		// Kept steps are all in folders, so beside a file of that very name step-K/ is the program's own.

@@ -19,7 +19,7 @@ from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from typing import TypeAlias
 
-from tess.protocol import steps
+from tess.protocol import steps_while
 
 # Slow to import, and known to keep nothing from then that should differ between runs, but for what _renew draws again.
 SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
@@ -42,8 +42,12 @@ def run_steps() -> None:
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
     folders = [Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])]
     given, elsewhere = _files(folders), _temporary()
-    loop = steps()
+    reads = stat.S_IFMT(os.fstat(0).st_mode)
+    start = os.lseek(0, 0, os.SEEK_CUR) if reads == stat.S_IFREG else None
+    loop = steps_while(lambda: given.keys() <= _files(folders).keys())  # the pilot may take set-up files as outputs
     for _ in loop:
+        if start is not None:
+            os.lseek(0, start, os.SEEK_SET)
         for path in sorted(_files(folders).keys() - given.keys(), reverse=True):
             shutil.rmtree(path) if stat.S_ISDIR(path.lstat().st_mode) else path.unlink()
         with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # of the libraries' idle threads
@@ -54,7 +58,8 @@ def run_steps() -> None:
         _end_like(child)
         left = _files(folders)
         locked = any(stat.S_ISDIR(left[path][1]) and ~left[path][1] & 0o700 for path in left.keys() - given.keys())
-        if locked or not given.items() <= left.items() or _temporary() != elsewhere or _has_children():
+        spent = reads == stat.S_IFIFO
+        if locked or spent or not given.items() <= left.items() or _temporary() != elsewhere or _has_children():
             os._exit(0)  # the pilot starts the program again, in a clean folder
 
 

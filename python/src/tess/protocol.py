@@ -3,8 +3,9 @@
 import ctypes
 import os
 import re
+import select
 import sys
-from collections.abc import Generator
+from collections.abc import Callable, Generator
 
 
 def steps() -> Generator[list[str], None, None]:
@@ -13,6 +14,11 @@ def steps() -> Generator[list[str], None, None]:
     A step is finished when the loop comes round, so its outputs must be written and closed by then.
     Without --stay-up, or outside tess, there is one step: the arguments as they are.
     """
+    return steps_while(lambda: True)
+
+
+def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
+    """Like steps, but end without taking a step that comes when the program is no longer fit for it."""
     name, *arguments = sys.argv
     if "TESS_ASK" not in os.environ:
         yield arguments
@@ -21,6 +27,11 @@ def steps() -> Generator[list[str], None, None]:
         while True:
             _flush()
             ask.write(b"\n")
+            waiting = select.poll()
+            waiting.register(answers, select.POLLIN)
+            waiting.poll()
+            if not fit():
+                return
             line = os.fsdecode(answers.readline()).removesuffix("\n")
             if not line:
                 return

@@ -1,0 +1,48 @@
+package split
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestACommandThatCannotStayUpIsRefused(t *testing.T) {
+	const stay = "python3 -m tess.stay a.py "
+	for command, want := range map[string]string{
+		"env -i A=1 SEED={slice} " + stay:                                 "not in a variable",
+		"env A=1 " + stay + "seed={slice}":                                "",
+		"sh -c SEED={slice} " + stay:                                      "not in a variable",
+		"sh -c export SEED={slice}; ./loop":                               "not in a variable",
+		"sh -c exec env SEED={slice} ./loop":                              "not in a variable",
+		"sh -c ./loop {slice} >log{slice}":                                "not in a redirection",
+		"sh -c echo {slice} >seed; " + stay:                               "not in another command",
+		"sh -c " + stay + "{slice} | grep -v WARN":                        "follows tess.stay",
+		"sh -c " + stay + "{slice} && calibrate o":                        "follows tess.stay",
+		"sh -c " + stay + "{slice}; mv a b":                               "follows tess.stay",
+		"sh -c S={slice}; . ./setup.sh && exec " + stay + "$S":            "",
+		"sh -c A={job} " + stay + "{slice} 2>&1 || exit 3":                "",
+		"sh -c if true; then " + stay + "{slice}; else false; fi":         "",
+		`sh -c : {slice}; while echo >"$TESS_ASK"; do A=${slice} b; done`: "",
+	} {
+		words := strings.Fields(command)
+		if words[0] == "sh" {
+			words = strings.SplitN(command, " ", 3)
+		}
+		for _, stays := range []bool{true, false} {
+			_, err := Freeze(&api.TaskSpec{Count: 1, Program: &api.Program{Command: words, Slices: 2, StayUp: stays}})
+			if (err == nil) != (want == "" || !stays) || err != nil && !strings.Contains(err.Error(), want) {
+				t.Errorf("%s, staying up %t: got %v, want %q", command, stays, err, want)
+			}
+		}
+	}
+}
+
+func TestALogIsNotMerged(t *testing.T) {
+	for name, refused := range map[string]bool{"stdout": true, "logs/stderr": true, "stdout.txt": false} {
+		_, err := MergeSpec(&api.MergeRequest{Output: name, Command: []string{"cat", "{parts}"}}, &api.TaskSpec{})
+		if (err != nil) != refused {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
