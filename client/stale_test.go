@@ -64,7 +64,7 @@ func TestAResendingFindsCopiesUnderAnyName(t *testing.T) {
 		for i := 0; err == nil && i < len(r.files); i++ {
 			names = append(names, r.files[i].Name)
 		}
-		if err == nil && strings.Join(names, " ") != c.want || err != nil && !(strings.HasPrefix(c.want, "--") && strings.Contains(err.Error(), c.want)) {
+		if err == nil && strings.Join(names, " ") != c.want || err != nil && (!strings.HasPrefix(c.want, "--") || !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("%+v: got %q, %v", c, names, err)
 		}
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** Only `step-` and a number does, by the rule that chains use.
 
-**Test.** The case "and no folder of the program's own for a step" in `userapi/inputs_test.go`.
+**Test.** `userapi.TestAChainGetsAllItsInputs`.
 
 **Cost.** None.
