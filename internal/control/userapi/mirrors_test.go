@@ -37,6 +37,7 @@ func TestListedJobsOverTheArchive(t *testing.T) {
 	})
 	t.Run("are said to be a repeat", func(t *testing.T) {
 		g.Write(g.Work, "t.yaml", []byte("command: cat {inputs}\njobs: [{inputs: data/a}]"))
+		g.Run("dataset", "add", "data", "data")
 		for _, flags := range []string{"--key k", "--key named --dataset data"} {
 			for _, want := range []bool{false, true} {
 				if _, said, _ := g.Try(strings.Fields("submit --file t.yaml " + flags)...); strings.Contains(said, "as they were then") != want {
