@@ -123,6 +123,11 @@ func (c *copies) receipts(nodes func() []*api.NodeState) *receipts.Checker {
 			defer cancel()
 			return c.auditor.stores.Holds(ctx, c.auditor.token(), stores, ids)
 		},
+		AskThrough: func(ctx context.Context, stores []*api.Node, others []string, ids []storeclient.ID) map[string]storeclient.Holding {
+			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
+			defer cancel()
+			return c.auditor.stores.AskThrough(ctx, c.auditor.token(), stores, others, ids)
+		},
 	}
 }
 

@@ -1,7 +1,8 @@
 // Package receipts tells whether the copies that an object's receipts speak of still exist.
 //
 // A receipt names its store's holdings, which change whenever the store may have lost a copy. While the
-// store reports the same ones the receipt stands, at no cost. Otherwise the stores are asked.
+// store reports the same ones the receipt stands, at no cost. Otherwise the stores are asked,
+// and those that answer ask those that do not: a store may be cut off from the leader alone.
 package receipts
 
 import (
@@ -32,6 +33,8 @@ type Checker struct {
 	Nodes func() []*api.NodeState // what the servers last said of themselves
 	// Holds returns the answers of those stores that give one soon.
 	Holds func(context.Context, []*api.Node, []storeclient.ID) map[string]storeclient.Holding
+	// AskThrough is Holds, and has those stores ask the others too. One that finds no second copy makes one.
+	AskThrough func(ctx context.Context, stores []*api.Node, others []string, ids []storeclient.ID) map[string]storeclient.Holding
 	// LongSilence is how long a silent store is waited for.
 	LongSilence func() time.Duration
 
@@ -39,7 +42,8 @@ type Checker struct {
 	silent map[string]silence // by store
 }
 
-// A silence is a run of questions that a store has not answered.
+// A silence is a run of questions to which a store has given the leader no answer.
+// It starts again whenever another store has had one from it.
 type silence struct{ first, last time.Time }
 
 // Check judges objects whose receipts have passed auth.Keyring.CheckStored.
@@ -60,21 +64,58 @@ func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
 		for at, i := range batch {
 			ids[at] = storeclient.ID{Key: objects[i].GetObject(), Hash: parcel.HashFrom(objects[i].GetManifestHash())}
 		}
-		answers := c.Holds(ctx, c.worthAsking(stores), ids)
-		nowhere := c.noteSilence(stores, answers)
-		for at, i := range batch {
-			holders := standing(stores, objects[i])
-			for name, answer := range answers {
-				if answer.Has[at] {
-					holders[name] = true
-				} else {
-					delete(holders, name)
-				}
+		answers, has := c.Holds(ctx, c.worthAsking(stores), ids), map[string][]bool{}
+		for name, answer := range answers {
+			has[name] = answer.Has
+		}
+		count := func(at int) int { return copies(standing(stores, objects[batch[at]]), has, at) }
+		for at := range batch {
+			if count(at) < 2 {
+				c.addHearsay(ctx, stores, ids, has)
+				break
 			}
-			verdicts[i] = []Verdict{nowhere, Pending, Kept}[min(len(holders), 2)]
+		}
+		nowhere := c.noteSilence(stores, answers, has)
+		for at, i := range batch {
+			verdicts[i] = []Verdict{nowhere, Pending, Kept}[min(count(at), 2)]
 		}
 	}
 	return verdicts
+}
+
+// copies counts the holders of the object at some place in a question. An answer overrules a receipt.
+func copies(holders map[string]bool, has map[string][]bool, at int) int {
+	for name := range has {
+		if has[name][at] {
+			holders[name] = true
+		} else {
+			delete(holders, name)
+		}
+	}
+	return len(holders)
+}
+
+// addHearsay adds to has what the stores in it can learn from the rest.
+func (c *Checker) addHearsay(ctx context.Context, stores []*api.NodeState, ids []storeclient.ID, has map[string][]bool) {
+	var heard []*api.Node
+	var unheard []string
+	for _, n := range stores {
+		if name := n.GetNode().GetName(); has[name] != nil {
+			heard = append(heard, n.GetNode())
+		} else {
+			unheard = append(unheard, name)
+		}
+	}
+	if len(heard) == 0 || len(unheard) == 0 {
+		return
+	}
+	for _, answer := range c.AskThrough(ctx, heard, unheard, ids) {
+		for _, name := range unheard {
+			if len(answer.Others[name]) == len(ids) {
+				has[name] = answer.Others[name]
+			}
+		}
+	}
 }
 
 // worthAsking leaves out the stores that neither report nor answered the last question, so that a frozen one is waited for once.
@@ -104,13 +145,17 @@ func standing(stores []*api.NodeState, stored *api.Stored) map[string]bool {
 }
 
 // noteSilence returns the verdict on an object that none of the answers has.
-func (c *Checker) noteSilence(stores []*api.NodeState, answers map[string]storeclient.Holding) Verdict {
+func (c *Checker) noteSilence(stores []*api.NodeState, answers map[string]storeclient.Holding, has map[string][]bool) Verdict {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now, long, silent, verdict := time.Now(), c.LongSilence(), map[string]silence{}, Gone
 	for _, n := range stores {
 		name := n.GetNode().GetName()
 		if _, answered := answers[name]; answered {
+			continue
+		}
+		if has[name] != nil {
+			silent[name] = silence{now, now}
 			continue
 		}
 		s := c.silent[name]

@@ -16,17 +16,20 @@ import (
 type store struct {
 	holdings  string
 	down, has bool
+	cut       bool // from the leader, while the other stores reach it
 }
 
 func newChecker(holdings string, stores ...store) (c *Checker, object []*api.Stored, questions *int) {
 	keys, stored, questions := auth.NewKeyring(auth.DeriveKeys(api.Role_ROLE_MATCHMAKER, 1, []byte{1})), &api.Stored{Object: "task/1/0/1/"}, new(int)
 	stored.Receipts = []string{keys.ReceiptUnder(holdings, "a", stored), keys.ReceiptUnder(holdings, "b", stored)}
 	var nodes []*api.NodeState
-	answers := map[string]storeclient.Holding{}
+	answers, hearsay := map[string]storeclient.Holding{}, map[string][]bool{}
 	for i, s := range stores {
 		name := string(rune('a' + i))
-		nodes = append(nodes, &api.NodeState{Node: &api.Node{Name: name, Role: api.Role_ROLE_STORE}, Up: !s.down, Status: &api.NodeStatus{Holdings: s.holdings}})
-		if !s.down {
+		nodes = append(nodes, &api.NodeState{Node: &api.Node{Name: name, Role: api.Role_ROLE_STORE}, Up: !s.down && !s.cut, Status: &api.NodeStatus{Holdings: s.holdings}})
+		if s.cut {
+			hearsay[name] = []bool{s.has}
+		} else if !s.down {
 			answers[name] = storeclient.Holding{Has: []bool{s.has}}
 		}
 	}
@@ -36,6 +39,9 @@ func newChecker(holdings string, stores ...store) (c *Checker, object []*api.Sto
 		Holds: func(context.Context, []*api.Node, []storeclient.ID) map[string]storeclient.Holding {
 			*questions++
 			return answers
+		},
+		AskThrough: func(_ context.Context, through []*api.Node, _ []string, _ []storeclient.ID) map[string]storeclient.Holding {
+			return map[string]storeclient.Holding{through[0].GetName(): {Others: hearsay}}
 		},
 	}, []*api.Stored{stored}, questions
 }
@@ -77,4 +83,33 @@ func TestASilentStoreIsNotWaitedForWithoutEnd(t *testing.T) {
 			time.Sleep(time.Minute)
 		}
 	})
+}
+
+func TestAStoreThatIsCutOffFromTheLeaderIsAskedThroughTheOthers(t *testing.T) {
+	holder, bystander := store{holdings: "1", has: true}, store{holdings: "1"}
+	cut, cutAndEmptied := store{holdings: "1", cut: true, has: true}, store{holdings: "1", cut: true}
+	for name, c := range map[string]struct {
+		stores []store
+		want   Verdict
+	}{
+		"one holder":      {[]store{cut, holder, bystander}, Kept},
+		"both holders":    {[]store{cut, cut, bystander}, Kept},
+		"one emptied":     {[]store{cutAndEmptied, holder, bystander}, Pending},
+		"both emptied":    {[]store{cutAndEmptied, cutAndEmptied, bystander}, Gone},
+		"the other down":  {[]store{cut, {down: true}, bystander}, Pending},
+		"nobody to reach": {[]store{cut, cut, cut}, Pending},
+	} {
+		checker, object, _ := newChecker("1", c.stores...)
+		if got := checker.Check(t.Context(), object)[0]; got != c.want {
+			t.Errorf("%s: got verdict %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAStoreThatIsHeardOnlyThroughOthersIsWaitedForOnce(t *testing.T) {
+	checker, object, _ := newChecker("1", store{cut: true, has: true}, store{holdings: "1", has: true})
+	checker.Check(t.Context(), object)
+	if asked := checker.worthAsking(checker.Nodes()); len(asked) != 1 {
+		t.Errorf("the next question goes to %v", asked)
+	}
 }

@@ -58,6 +58,9 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		}
 		beat.Moved()
 	}
+	if others := r.URL.Query()["ask"]; len(others) > 0 {
+		answer.Others = s.askFor(beat.Follow(r.Context()), others, ids)
+	}
 	if len(ids) == 0 {
 		ticket := r.URL.Query().Get("read")
 		read := ticket != "" && s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
@@ -96,4 +99,18 @@ func (s *server) standing() *storeclient.Standing {
 
 func (s *server) ask(ctx context.Context, peers []*api.Node, ids []packs.ID) map[string]storeclient.Holding {
 	return s.client.Holds(ctx, s.Token(auth.Store), peers, ids)
+}
+
+// askFor asks the named stores for a caller that cannot reach them. It leaves out those that are away, so that none is waited for.
+func (s *server) askFor(ctx context.Context, names []string, ids []packs.ID) map[string][]bool {
+	v := s.view.Load()
+	if v == nil {
+		return nil
+	}
+	peers := slices.DeleteFunc(slices.Clone(v.up), func(n *api.Node) bool { return !slices.Contains(names, n.GetName()) })
+	has := map[string][]bool{}
+	for name, answer := range s.ask(ctx, peers, ids) {
+		has[name] = answer.Has
+	}
+	return has
 }

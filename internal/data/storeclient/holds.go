@@ -50,6 +50,8 @@ type Holding struct {
 	Has           []bool `json:"has"` // true too for an object that it knows is deleted
 	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.
 	Uploading []int `json:"uploading,omitempty"`
+	// Others is the Has of those stores that it was to ask, and that answered it. Release 0.5 gives none.
+	Others map[string][]bool `json:"others,omitempty"`
 	// Standing answers an empty list. The first release gives none.
 	Standing *Standing `json:"standing,omitempty"`
 }
@@ -97,6 +99,11 @@ func (c *Client) Inspect(ctx context.Context, token string, stores []*api.Node, 
 // Mend is Holds from a store that has dropped its copies of the objects. Those that have one see to a second.
 func (c *Client) Mend(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
 	return c.holds(ctx, token, stores, ids, "?mend=1")
+}
+
+// AskThrough is Mend from a caller that cannot reach the other stores. Those that it can reach ask them in its stead.
+func (c *Client) AskThrough(ctx context.Context, token string, stores []*api.Node, others []string, ids []ID) map[string]Holding {
+	return c.holds(ctx, token, stores, ids, "?mend=1&"+url.Values{"ask": others}.Encode())
 }
 
 // Abandon tells a store that nothing refers to these objects, so that it need not miss those of which it has only a bad copy.
