@@ -84,6 +84,9 @@ func (q queueRestorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, err
 	if err != nil {
 		return nil, fmt.Errorf("the backup describes no grid: %w", err)
 	}
+	if !now.After(founded) {
+		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore needs a right clock", now.Format(time.DateTime))
+	}
 	restored, err := queue.EncodeRestored(founded)
 	if err != nil {
 		return nil, err

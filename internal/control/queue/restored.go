@@ -16,7 +16,10 @@ import (
 //
 // Any number of restores, of any backups, may have come between this backup and now. So a counter is set by the grid's age,
 // which only rises, and not by the backup's. Where that would not leave room for the backup's age, a clock has been wrong.
-type jump struct{ gridMs, backupMs uint64 } // ages
+type jump struct {
+	gridMs, backupMs uint64 // ages
+	undated          bool   // the backup's time is ahead, so it may be as old as the grid
+}
 
 const restoreMarginMs = 1000_000
 
@@ -24,6 +27,9 @@ func (j jump) from(counter, perSecond uint64) uint64 {
 	used := func(ms uint64) uint64 { return ms/1000*perSecond + ms%1000*perSecond/1000 }
 	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter+used(j.backupMs) {
 		return level
+	}
+	if j.undated {
+		return counter + used(j.gridMs+restoreMarginMs)
 	}
 	return counter + (j.backupMs+restoreMarginMs)/1000*perSecond
 }
@@ -33,7 +39,7 @@ func (s *step) jump(c *Restored) (j jump) {
 	if taken == 0 {
 		taken = s.now
 	}
-	j.backupMs = uint64(max(s.now-taken, 0))
+	j.backupMs, j.undated = uint64(max(s.now-taken, 0)), taken > s.now
 	if founded > 0 && s.now > founded {
 		j.gridMs = uint64(s.now - founded)
 	}

@@ -44,3 +44,29 @@ func TestNoCounterGoesBackWhicheverBackupIsRestoredNext(t *testing.T) {
 		}
 	}
 }
+
+// The backup's clocks were years ahead, and an earlier restore may have set its counters by them.
+func TestABackupWhoseTimeIsAheadGivesNewIdsAtEachRestore(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, earlier := range []bool{false, true} {
+		var last uint64
+		for turn := range time.Duration(3) {
+			m := newMember(t)
+			now := m.now
+			restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-year).UnixMilli()}}}
+			m.now = now.Add(5 * year)
+			m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+			if earlier {
+				m.do(restore)
+			}
+			last = max(last, m.q.counters.GetTasks())
+			m.now = now.Add(turn * time.Minute)
+			m.do(restore)
+			next := m.q.counters.GetTasks()
+			if next < last+60_000 {
+				t.Errorf("restored before: %v; restore %d took the tasks from %d to %d", earlier, turn, last, next)
+			}
+			last = next
+		}
+	}
+}

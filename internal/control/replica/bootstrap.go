@@ -31,7 +31,8 @@ func found(cfg Config, backup io.Reader, cmds []Command) (results []any, err err
 				return err
 			}
 		}
-		first := &core.Batch{Now: time.Now().UnixNano()}
+		// A backup's time may be ahead, and would be the same at each restore.
+		first := &core.Batch{Now: time.Now().UnixNano(), Rewinds: true}
 		for _, c := range cmds {
 			first.Commands = append(first.Commands, &core.Command{Tag: uint32(c.Tag), Data: c.Data})
 		}
