@@ -363,8 +363,10 @@ type File struct {
 	Object  string                 `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`   // if set, the file is the member `path` of this store object and not in the archive
 	// Only in listings, and if pinned. By origin: a number that changes when the replica is replaced, if its archive tells.
 	Stamps map[string]uint64 `protobuf:"bytes,8,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
-	// The path stands for several names of one file, and may be a link. Its first read must find the file that has the stamps.
-	Pinned        bool `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	// The path stands for several names of one file, and may be a link. Its first read must find the file that has the stamps,
+	// or the same bytes under all those names.
+	Pinned        bool     `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	OtherNames    []string `protobuf:"bytes,10,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // only in listings, if pinned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +462,13 @@ func (x *File) GetPinned() bool {
 		return x.Pinned
 	}
 	return false
+}
+
+func (x *File) GetOtherNames() []string {
+	if x != nil {
+		return x.OtherNames
+	}
+	return nil
 }
 
 // Input is a file together with the right to read it through the caches.
@@ -1233,7 +1242,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05piece\x18\x04 \x01(\rR\x05piece\"\xb5\x02\n" +
+	"\x05piece\x18\x04 \x01(\rR\x05piece\"\xd6\x02\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1243,7 +1252,10 @@ const file_api_common_proto_rawDesc = "" +
 	"\aorigins\x18\x06 \x03(\tR\aorigins\x12\x16\n" +
 	"\x06object\x18\a \x01(\tR\x06object\x121\n" +
 	"\x06stamps\x18\b \x03(\v2\x19.tess.v1.File.StampsEntryR\x06stamps\x12\x16\n" +
-	"\x06pinned\x18\t \x01(\bR\x06pinned\x1a9\n" +
+	"\x06pinned\x18\t \x01(\bR\x06pinned\x12\x1f\n" +
+	"\vother_names\x18\n" +
+	" \x03(\tR\n" +
+	"otherNames\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +

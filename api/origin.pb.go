@@ -27,6 +27,7 @@ type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
 	AllowMissing  bool                   `protobuf:"varint,2,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"` // another origin may have it
+	AllowRefused  bool                   `protobuf:"varint,3,opt,name=allow_refused,json=allowRefused,proto3" json:"allow_refused,omitempty"` // a path that cannot be served does not fail the others
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +76,13 @@ func (x *ListRequest) GetAllowMissing() bool {
 	return false
 }
 
+func (x *ListRequest) GetAllowRefused() bool {
+	if x != nil {
+		return x.AllowRefused
+	}
+	return false
+}
+
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -84,6 +92,8 @@ type ListResponse struct {
 	Inodes        []uint64               `protobuf:"fixed64,5,rep,packed,name=inodes,proto3" json:"inodes,omitempty"` // for each file: the same for all paths that lead to it, or 0
 	Linked        []bool                 `protobuf:"varint,6,rep,packed,name=linked,proto3" json:"linked,omitempty"`  // for each file: its path is known to pass a symlink
 	EmptyParts    []*EmptyPart           `protobuf:"bytes,7,rep,name=empty_parts,json=emptyParts,proto3" json:"empty_parts,omitempty"`
+	OtherCopies   []*OtherCopy           `protobuf:"bytes,8,rep,name=other_copies,json=otherCopies,proto3" json:"other_copies,omitempty"`
+	Refused       map[string]string      `protobuf:"bytes,9,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // why, by the request's path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -167,6 +177,73 @@ func (x *ListResponse) GetEmptyParts() []*EmptyPart {
 	return nil
 }
 
+func (x *ListResponse) GetOtherCopies() []*OtherCopy {
+	if x != nil {
+		return x.OtherCopies
+	}
+	return nil
+}
+
+func (x *ListResponse) GetRefused() map[string]string {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
+}
+
+// OtherCopy is one that a further data server has of a listed file.
+type OtherCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint32                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`    // its index in the page
+	Inode         uint64                 `protobuf:"fixed64,2,opt,name=inode,proto3" json:"inode,omitempty"` // as in ListResponse.inodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OtherCopy) Reset() {
+	*x = OtherCopy{}
+	mi := &file_api_origin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OtherCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OtherCopy) ProtoMessage() {}
+
+func (x *OtherCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OtherCopy.ProtoReflect.Descriptor instead.
+func (*OtherCopy) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OtherCopy) GetFile() uint32 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *OtherCopy) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
 // EmptyPart is a folder that is empty on one data server of a cluster.
 type EmptyPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -179,7 +256,7 @@ type EmptyPart struct {
 
 func (x *EmptyPart) Reset() {
 	*x = EmptyPart{}
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +268,7 @@ func (x *EmptyPart) String() string {
 func (*EmptyPart) ProtoMessage() {}
 
 func (x *EmptyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +281,7 @@ func (x *EmptyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EmptyPart.ProtoReflect.Descriptor instead.
 func (*EmptyPart) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{2}
+	return file_api_origin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EmptyPart) GetPath() string {
@@ -238,7 +315,7 @@ type Unproven struct {
 
 func (x *Unproven) Reset() {
 	*x = Unproven{}
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +327,7 @@ func (x *Unproven) String() string {
 func (*Unproven) ProtoMessage() {}
 
 func (x *Unproven) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +340,7 @@ func (x *Unproven) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unproven.ProtoReflect.Descriptor instead.
 func (*Unproven) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{3}
+	return file_api_origin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Unproven) GetPath() string {
@@ -290,7 +367,7 @@ type HashRequest struct {
 
 func (x *HashRequest) Reset() {
 	*x = HashRequest{}
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +379,7 @@ func (x *HashRequest) String() string {
 func (*HashRequest) ProtoMessage() {}
 
 func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +392,7 @@ func (x *HashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
 func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{4}
+	return file_api_origin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HashRequest) GetFile() *File {
@@ -345,7 +422,7 @@ type HashResponse struct {
 
 func (x *HashResponse) Reset() {
 	*x = HashResponse{}
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +434,7 @@ func (x *HashResponse) String() string {
 func (*HashResponse) ProtoMessage() {}
 
 func (x *HashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +447,7 @@ func (x *HashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashResponse.ProtoReflect.Descriptor instead.
 func (*HashResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{5}
+	return file_api_origin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HashResponse) GetHash() []byte {
@@ -418,7 +495,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +507,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +520,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{6}
+	return file_api_origin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareRequest) GetFile() uint64 {
@@ -470,7 +547,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +559,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +572,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{7}
+	return file_api_origin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
@@ -521,7 +598,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +610,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +623,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{8}
+	return file_api_origin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VouchRequest) GetFile() uint64 {
@@ -559,13 +636,14 @@ func (x *VouchRequest) GetFile() uint64 {
 type VouchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vouched       bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	OtherNames    []string               `protobuf:"bytes,2,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // if it is pinned and unread: all that it stands for, or none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +655,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +668,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{9}
+	return file_api_origin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VouchResponse) GetVouched() bool {
@@ -600,14 +678,22 @@ func (x *VouchResponse) GetVouched() bool {
 	return false
 }
 
+func (x *VouchResponse) GetOtherNames() []string {
+	if x != nil {
+		return x.OtherNames
+	}
+	return nil
+}
+
 var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"H\n" +
+	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"m\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
-	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"\x86\x02\n" +
+	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\x12#\n" +
+	"\rallow_refused\x18\x03 \x01(\bR\fallowRefused\"\xb7\x03\n" +
 	"\fListResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\tR\amissing\x12-\n" +
@@ -616,7 +702,15 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x06inodes\x18\x05 \x03(\x06R\x06inodes\x12\x16\n" +
 	"\x06linked\x18\x06 \x03(\bR\x06linked\x123\n" +
 	"\vempty_parts\x18\a \x03(\v2\x12.tess.v1.EmptyPartR\n" +
-	"emptyParts\"S\n" +
+	"emptyParts\x125\n" +
+	"\fother_copies\x18\b \x03(\v2\x12.tess.v1.OtherCopyR\votherCopies\x12<\n" +
+	"\arefused\x18\t \x03(\v2\".tess.v1.ListResponse.RefusedEntryR\arefused\x1a:\n" +
+	"\fRefusedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
+	"\tOtherCopy\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\rR\x04file\x12\x14\n" +
+	"\x05inode\x18\x02 \x01(\x06R\x05inode\"S\n" +
 	"\tEmptyPart\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1a\n" +
@@ -643,9 +737,11 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +
 	"\fVouchRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\x04R\x04file\")\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\"J\n" +
 	"\rVouchResponse\x12\x18\n" +
-	"\avouched\x18\x01 \x01(\bR\avouched2u\n" +
+	"\avouched\x18\x01 \x01(\bR\avouched\x12\x1f\n" +
+	"\vother_names\x18\x02 \x03(\tR\n" +
+	"otherNames2u\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
 	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2\x80\x01\n" +
@@ -665,41 +761,45 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_origin_proto_goTypes = []any{
 	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
 	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
-	(*EmptyPart)(nil),       // 2: tess.v1.EmptyPart
-	(*Unproven)(nil),        // 3: tess.v1.Unproven
-	(*HashRequest)(nil),     // 4: tess.v1.HashRequest
-	(*HashResponse)(nil),    // 5: tess.v1.HashResponse
-	(*CompareRequest)(nil),  // 6: tess.v1.CompareRequest
-	(*CompareResponse)(nil), // 7: tess.v1.CompareResponse
-	(*VouchRequest)(nil),    // 8: tess.v1.VouchRequest
-	(*VouchResponse)(nil),   // 9: tess.v1.VouchResponse
-	nil,                     // 10: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),            // 11: tess.v1.File
+	(*OtherCopy)(nil),       // 2: tess.v1.OtherCopy
+	(*EmptyPart)(nil),       // 3: tess.v1.EmptyPart
+	(*Unproven)(nil),        // 4: tess.v1.Unproven
+	(*HashRequest)(nil),     // 5: tess.v1.HashRequest
+	(*HashResponse)(nil),    // 6: tess.v1.HashResponse
+	(*CompareRequest)(nil),  // 7: tess.v1.CompareRequest
+	(*CompareResponse)(nil), // 8: tess.v1.CompareResponse
+	(*VouchRequest)(nil),    // 9: tess.v1.VouchRequest
+	(*VouchResponse)(nil),   // 10: tess.v1.VouchResponse
+	nil,                     // 11: tess.v1.ListResponse.RefusedEntry
+	nil,                     // 12: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),            // 13: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	11, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	3,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
-	2,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
-	11, // 3: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	10, // 4: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	5,  // 5: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	0,  // 6: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	4,  // 7: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	6,  // 8: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	8,  // 9: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	1,  // 10: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	5,  // 11: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	7,  // 12: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	9,  // 13: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	4,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	3,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
+	2,  // 3: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
+	11, // 4: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
+	13, // 5: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	12, // 6: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	6,  // 7: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	0,  // 8: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	5,  // 9: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	7,  // 10: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	9,  // 11: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 12: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	6,  // 13: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	8,  // 14: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	10, // 15: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -714,7 +814,7 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -6,11 +6,12 @@ import (
 	"strings"
 )
 
-// File.stamps has up to four keys for each origin. Its bare name is that of the file's times or tag.
+// File.stamps has several keys for each origin. Its bare name is that of the file's times or tag.
 const (
 	// MarkSuffix ends the key of the file's inode, and of its other copies at that origin.
 	MarkSuffix = "/mark"
 	// InodeSuffix ends the key of the inode alone, where the mark also changes with the file's mode.
+	// In a cluster there is one for each copy, and a slash and its data server follow.
 	InodeSuffix = "/inode"
 	// WeakSuffix ends a key that says that the file could be replaced with no change to the others.
 	WeakSuffix = "/weak"
@@ -20,6 +21,24 @@ const (
 func StampOrigin(key string) string {
 	origin, _, _ := strings.Cut(key, "/")
 	return origin
+}
+
+// IsInodeStamp reports whether a key of File.stamps is that of an inode.
+func IsInodeStamp(key string) bool {
+	return strings.HasPrefix(key[len(StampOrigin(key)):]+"/", InodeSuffix+"/")
+}
+
+// MostOtherNames is how many of File.other_names can vouch for a pinned file. One more shows that there are too many.
+const MostOtherNames = 8
+
+// AddOtherNames returns a file's other names, with some more.
+func AddOtherNames(names []string, more ...string) []string {
+	for _, name := range more {
+		if len(names) <= MostOtherNames && !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // CopiesDiffer stands for the hash of a file whose copies have different bytes.

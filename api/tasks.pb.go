@@ -3487,11 +3487,12 @@ func (x *FindAliasesRequest) GetPaths() []string {
 
 type FindAliasesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // for AddDatasetRequest.aliases, as they were given
-	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
-	Silent        []string               `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`          // origins that did not tell of every path, and are not drained
-	Unseen        []string               `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`          // paths, as they were given, that only those origins may have
-	Pinned        []string               `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`          // paths, as they were given, to add with File.pinned
+	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`                                                                           // for AddDatasetRequest.aliases, as they were given
+	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`                                                                    // no origin told
+	Silent        []string               `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`                                                                             // origins that did not tell of every path, and are not drained
+	Unseen        []string               `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`                                                                             // paths, as they were given, that only those origins may have
+	Pinned        []*File                `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`                                                                             // paths, as they were given, to add with File.pinned and these other_names
+	Refused       map[string]string      `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by path, as it was given: why an origin cannot serve one that no other has shown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3554,9 +3555,16 @@ func (x *FindAliasesResponse) GetUnseen() []string {
 	return nil
 }
 
-func (x *FindAliasesResponse) GetPinned() []string {
+func (x *FindAliasesResponse) GetPinned() []*File {
 	if x != nil {
 		return x.Pinned
+	}
+	return nil
+}
+
+func (x *FindAliasesResponse) GetRefused() map[string]string {
+	if x != nil {
+		return x.Refused
 	}
 	return nil
 }
@@ -3990,6 +3998,7 @@ type SetHashRequest struct {
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // the caller's, as in File, taken before it read the file
+	NamesAgree    bool                   `protobuf:"varint,4,opt,name=names_agree,json=namesAgree,proto3" json:"names_agree,omitempty"`                                                  // all of VouchResponse.other_names have these bytes too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4043,6 +4052,13 @@ func (x *SetHashRequest) GetStamps() map[string]uint64 {
 		return x.Stamps
 	}
 	return nil
+}
+
+func (x *SetHashRequest) GetNamesAgree() bool {
+	if x != nil {
+		return x.NamesAgree
+	}
+	return false
 }
 
 type SetHashResponse struct {
@@ -4613,15 +4629,19 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
 	"\x12FindAliasesRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"\x97\x01\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"\xa7\x02\n" +
 	"\x13FindAliasesResponse\x12\x18\n" +
 	"\aaliases\x18\x01 \x03(\tR\aaliases\x12\x1e\n" +
 	"\n" +
 	"unanswered\x18\x02 \x01(\bR\n" +
 	"unanswered\x12\x16\n" +
 	"\x06silent\x18\x03 \x03(\tR\x06silent\x12\x16\n" +
-	"\x06unseen\x18\x04 \x03(\tR\x06unseen\x12\x16\n" +
-	"\x06pinned\x18\x05 \x03(\tR\x06pinned\"X\n" +
+	"\x06unseen\x18\x04 \x03(\tR\x06unseen\x12%\n" +
+	"\x06pinned\x18\x05 \x03(\v2\r.tess.v1.FileR\x06pinned\x12C\n" +
+	"\arefused\x18\x06 \x03(\v2).tess.v1.FindAliasesResponse.RefusedEntryR\arefused\x1a:\n" +
+	"\fRefusedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"X\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12,\n" +
 	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\"c\n" +
@@ -4650,11 +4670,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\"f\n" +
 	"\fOpenResponse\x12$\n" +
 	"\x05input\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x05input\x120\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\xb0\x01\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\xd1\x01\n" +
 	"\x0eSetHashRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\x12;\n" +
-	"\x06stamps\x18\x03 \x03(\v2#.tess.v1.SetHashRequest.StampsEntryR\x06stamps\x1a9\n" +
+	"\x06stamps\x18\x03 \x03(\v2#.tess.v1.SetHashRequest.StampsEntryR\x06stamps\x12\x1f\n" +
+	"\vnames_agree\x18\x04 \x01(\bR\n" +
+	"namesAgree\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
@@ -4714,7 +4736,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4780,138 +4802,141 @@ var file_api_tasks_proto_goTypes = []any{
 	nil,                          // 61: tess.v1.MergeRequest.EnvEntry
 	nil,                          // 62: tess.v1.JobsResponse.CapabilitiesEntry
 	nil,                          // 63: tess.v1.Job.LabelsEntry
-	nil,                          // 64: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 65: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 66: tess.v1.Program
-	(*Needs)(nil),                // 67: tess.v1.Needs
-	(*Stored)(nil),               // 68: tess.v1.Stored
-	(*Manifest)(nil),             // 69: tess.v1.Manifest
-	(*Node)(nil),                 // 70: tess.v1.Node
-	(*Binding)(nil),              // 71: tess.v1.Binding
-	(*Directory)(nil),            // 72: tess.v1.Directory
-	(*AttemptID)(nil),            // 73: tess.v1.AttemptID
-	(Outcome)(0),                 // 74: tess.v1.Outcome
-	(*Usage)(nil),                // 75: tess.v1.Usage
-	(*File)(nil),                 // 76: tess.v1.File
-	(*Input)(nil),                // 77: tess.v1.Input
+	nil,                          // 64: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 65: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 66: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 67: tess.v1.Program
+	(*Needs)(nil),                // 68: tess.v1.Needs
+	(*Stored)(nil),               // 69: tess.v1.Stored
+	(*Manifest)(nil),             // 70: tess.v1.Manifest
+	(*Node)(nil),                 // 71: tess.v1.Node
+	(*Binding)(nil),              // 72: tess.v1.Binding
+	(*Directory)(nil),            // 73: tess.v1.Directory
+	(*AttemptID)(nil),            // 74: tess.v1.AttemptID
+	(Outcome)(0),                 // 75: tess.v1.Outcome
+	(*Usage)(nil),                // 76: tess.v1.Usage
+	(*File)(nil),                 // 77: tess.v1.File
+	(*Input)(nil),                // 78: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	66, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	67, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	67, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	68, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	67, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	68, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
 	58, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
 	59, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	68, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	69, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	70, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	69, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	70, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	71, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
 	60, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	71, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	67, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	72, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	68, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
 	61, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	71, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	72, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	72, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	73, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	70, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	71, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
 	62, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
 	63, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	28, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	73, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	74, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	75, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	68, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	74, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	75, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	76, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	69, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	17, // 35: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 36: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 37: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	70, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	71, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 39: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	27, // 40: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	28, // 41: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	67, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	68, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 43: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	35, // 44: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	38, // 45: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	73, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	76, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	74, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	77, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	76, // 49: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	76, // 50: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	76, // 51: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	40, // 52: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	40, // 53: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	64, // 54: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	76, // 55: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	77, // 56: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	72, // 57: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	65, // 58: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	73, // 59: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	73, // 60: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	4,  // 61: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 62: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 63: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 64: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 65: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 66: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 67: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 68: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 69: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 70: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 71: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	29, // 72: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	31, // 73: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	33, // 74: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	36, // 75: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	39, // 76: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	41, // 77: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44, // 78: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	42, // 79: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	46, // 80: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	48, // 81: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	50, // 82: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	52, // 83: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	56, // 84: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	54, // 85: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 86: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 87: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 88: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 89: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 90: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 91: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 92: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 93: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 94: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 95: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 96: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 97: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 98: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 99: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 100: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 101: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 102: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	45, // 103: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	43, // 104: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	47, // 105: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	49, // 106: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	51, // 107: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	53, // 108: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	57, // 109: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	55, // 110: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	86, // [86:111] is the sub-list for method output_type
-	61, // [61:86] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	77, // 49: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	77, // 50: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	64, // 51: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	77, // 52: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	77, // 53: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	40, // 54: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	40, // 55: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	65, // 56: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	77, // 57: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	78, // 58: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	73, // 59: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	66, // 60: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	74, // 61: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	74, // 62: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	4,  // 63: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 64: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 65: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 66: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 67: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 68: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 69: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 70: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 71: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 72: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 73: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	29, // 74: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	31, // 75: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	33, // 76: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	36, // 77: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	39, // 78: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	41, // 79: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	44, // 80: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	42, // 81: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	46, // 82: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	48, // 83: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	50, // 84: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	52, // 85: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	56, // 86: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	54, // 87: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 88: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 89: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 90: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 91: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 92: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 93: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 94: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 95: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 96: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 97: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 98: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 99: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 100: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 101: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 102: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 103: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 104: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	45, // 105: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	43, // 106: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	47, // 107: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	49, // 108: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	51, // 109: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	53, // 110: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	57, // 111: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	55, // 112: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	88, // [88:113] is the sub-list for method output_type
+	63, // [63:88] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -4933,7 +4958,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -18,7 +19,7 @@ import (
 
 // splitAliases returns one path of each file, and the others.
 func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, others []*api.File, _ error) {
-	aliases, pinned, unseen := map[string]bool{}, map[string]bool{}, map[string][]string{}
+	aliases, pinned, unseen, refused := map[string]bool{}, map[string][]string{}, map[string][]string{}, map[string]string{}
 	var resp *api.FindAliasesResponse
 	for _, paths := range suspects(files, filesPerRequest) {
 		if resp.GetUnanswered() { // asking again would only wait again
@@ -34,9 +35,10 @@ func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, oth
 		for _, alias := range resp.GetAliases() {
 			aliases[alias] = true
 		}
-		for _, path := range resp.GetPinned() {
-			pinned[path] = true
+		for _, f := range resp.GetPinned() {
+			pinned[f.GetPath()] = f.GetOtherNames()
 		}
+		maps.Copy(refused, resp.GetRefused())
 		for _, path := range resp.GetUnseen() {
 			unseen[path] = resp.GetSilent()
 		}
@@ -46,19 +48,19 @@ func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, oth
 			others = append(others, f)
 			continue
 		}
-		if pinned[f.GetPath()] {
+		if names, ok := pinned[f.GetPath()]; ok {
 			f = proto.CloneOf(f)
-			f.Pinned = true
+			f.Pinned, f.OtherNames = true, names
 		}
 		kept = append(kept, f)
 	}
-	return kept, others, checkTwins(kept, unseen)
+	return kept, others, checkTwins(kept, unseen, refused)
 }
 
 // checkTwins refuses two paths that look like one file, if only origins that were silent could tell. unseen has those origins, by path.
-// A size alone is no such sign, since any long list has equal ones.
-func checkTwins(files []*api.File, unseen map[string][]string) error {
-	if len(unseen) == 0 {
+// It does the same if one of them is refused, for the cause that refused has. A size alone is no such sign, since any long list has equal ones.
+func checkTwins(files []*api.File, unseen map[string][]string, refused map[string]string) error {
+	if len(unseen)+len(refused) == 0 {
 		return nil
 	}
 	type look struct {
@@ -75,6 +77,8 @@ func checkTwins(files []*api.File, unseen map[string][]string) error {
 		twin, ok := first[key]
 		if !ok {
 			first[key] = f.GetPath()
+		} else if cause := cmp.Or(refused[twin], refused[f.GetPath()]); cause != "" && twin != f.GetPath() {
+			return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%q and %q have the same size and %s, so one may be a link to the other, and %s", twin, f.GetPath(), sign, cause))
 		} else if silent := slices.Concat(unseen[twin], unseen[f.GetPath()]); len(silent) > 0 && twin != f.GetPath() {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf(
 				"%q and %q have the same size and %s, so one may be a link to the other, and the origin %s has not told: add the list when it is up, or drain it",

@@ -59,21 +59,41 @@ func TestAPathMeansWhatAUserListedLast(t *testing.T) {
 }
 
 func TestAPinGoesByTheInodeWhereItIsKnown(t *testing.T) {
-	entry := &api.File{Stamps: map[string]uint64{"x": 1, "x/mark": 1, "x/inode": 1, "http": 1}}
+	entry := &api.File{Stamps: map[string]uint64{"x": 1, "x/mark": 1, "x/inode": 1, "http": 1, "c": 1, "c/mark": 1, "c/inode/s1": 1, "c/inode/s2": 2}}
 	for _, c := range []struct {
-		origin string
-		now    map[string]uint64
-		want   bool
+		origin  string
+		now     map[string]uint64
+		strayed bool
 	}{
 		{"x", map[string]uint64{"x": 1, "x/mark": 2, "x/inode": 1}, false}, // XRootD has stored a checksum
 		{"x", map[string]uint64{"x": 1, "x/mark": 2, "x/inode": 2}, true},
 		{"x", nil, true},
 		{"http", map[string]uint64{"http": 1}, false},
 		{"http", map[string]uint64{"http": 2}, true},
-		{"later", map[string]uint64{"later": 2}, false},
+		{"later", map[string]uint64{"later": 2}, true},
+		{"c", map[string]uint64{"c": 2, "c/mark": 2, "c/inode/s2": 2}, false},                  // a data server is down
+		{"c", map[string]uint64{"c": 2, "c/mark": 2, "c/inode/s0": 7, "c/inode/s1": 1}, false}, // another has gained a copy
+		{"c", map[string]uint64{"c": 1, "c/mark": 2, "c/inode/s1": 1, "c/inode/s2": 7}, true},
+		{"c", map[string]uint64{"c": 1, "c/mark": 1, "c/inode/s0": 1}, true},
 	} {
-		if got := Strayed(entry, c.origin, c.now); got != c.want {
+		if got := !PinHolds(entry, c.origin, c.now); got != c.strayed {
 			t.Errorf("%v: got %v", c, got)
+		}
+	}
+}
+
+func TestOneUsersListPinsNoEntryOfAnother(t *testing.T) {
+	f := newFixture(t)
+	for name, a := range []*Append{
+		{Files: []*api.File{{Path: "p", Size: 10}}},
+		{Owner: "ada", Untrusted: true, Files: []*api.File{{Path: "p", Size: 10, Pinned: true, Stamps: map[string]uint64{"a": 1}}}},
+	} {
+		a.Name, a.Key, a.Seal = fmt.Sprint("d", name), fmt.Sprint("d", name), &Seal{}
+		f.check(f.apply(&Command{Kind: &Command_ProvenAppend{a}}).Err)
+	}
+	for name, pinned := range map[string]bool{"d0": false, "d1": true} {
+		if entry, err := File(f.db, f.ids(name, 0)[0]); err != nil || entry.GetPinned() != pinned {
+			t.Errorf("%s has %v, %v", name, entry, err)
 		}
 	}
 }

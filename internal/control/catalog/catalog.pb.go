@@ -684,6 +684,7 @@ type Registration struct {
 	Uncompared    map[string]uint64      `protobuf:"bytes,4,rep,name=uncompared,proto3" json:"uncompared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // stamps of copies that are not known to have the entry's bytes
 	Lagging       []string               `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`                                                                                   // origins that had an earlier version when the entry was made
 	VersionFloor  uint32                 `protobuf:"varint,6,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`                                                    // as it was then; each restore raises it
+	OtherNames    []string               `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`                                                           // that its entry stands for, if that is pinned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -758,6 +759,13 @@ func (x *Registration) GetVersionFloor() uint32 {
 		return x.VersionFloor
 	}
 	return 0
+}
+
+func (x *Registration) GetOtherNames() []string {
+	if x != nil {
+		return x.OtherNames
+	}
+	return nil
 }
 
 // Page is a run of a dataset's members.
@@ -956,7 +964,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vremoval_key\x18\x06 \x01(\tR\n" +
 	"removalKey\"L\n" +
 	"\x05Place\x12C\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\x89\x03\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xaa\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
@@ -965,7 +973,9 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"uncompared\x18\x04 \x03(\v2-.tess.catalog.v1.Registration.UncomparedEntryR\n" +
 	"uncompared\x12\x18\n" +
 	"\alagging\x18\x05 \x03(\tR\alagging\x12#\n" +
-	"\rversion_floor\x18\x06 \x01(\rR\fversionFloor\x1a9\n" +
+	"\rversion_floor\x18\x06 \x01(\rR\fversionFloor\x12\x1f\n" +
+	"\vother_names\x18\a \x03(\tR\n" +
+	"otherNames\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a=\n" +

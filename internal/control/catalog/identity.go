@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,14 +21,14 @@ type sighting struct {
 	lagging  []string // origins that still have an earlier version
 	floor    uint32   // Counters.version_floor
 	claimant string
-	pin      map[string]uint64 // the stamps that its first read must find, if any
+
+	pinned     bool
+	otherNames []string
 }
 
 func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
 	v := sighting{File: f, stamps: f.GetStamps(), hash: f.GetHash(), floor: floor, claimant: claimant}
-	if f.GetPinned() && f.Adler32 == nil {
-		v.pin = v.stamps
-	}
+	v.pinned, v.otherNames = f.GetPinned() && f.Adler32 == nil && len(v.stamps) > 0, f.GetOtherNames()
 	if !v.agreed() {
 		v.lagging = p.lagging(v)
 	}
@@ -47,7 +46,7 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		place := &Place{}
 		tx.Get(placeKey(f), place)
 		v := place.sight(f, c.GetVersionFloor(), claimant)
-		f.Stamps, f.Pinned, f.Hash = v.pin, len(v.pin) > 0, nil
+		f.Stamps, f.Pinned, f.OtherNames, f.Hash = nil, false, nil, nil
 		if len(v.lagging) > 0 {
 			f.Origins = slices.DeleteFunc(api.StampedBy(v.stamps), func(o string) bool { return slices.Contains(v.lagging, o) })
 		}
@@ -68,6 +67,9 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		}
 		if len(entry.GetHash()) == 0 && entry.Adler32 == nil && v.agreed() && len(api.StampedBy(v.stamps)) > 1 {
 			entry.Hash = v.hash
+			tx.Put(fileKey(entry.GetId()), entry)
+		}
+		if s.pin(entry, v) {
 			tx.Put(fileKey(entry.GetId()), entry)
 		}
 		if s.GetClaimant() != claimant {
@@ -112,7 +114,8 @@ func (p *Place) newestFit(v sighting, read func(id uint64) *api.File) (_ *Regist
 		entry := read(s.GetFile())
 		switch some, all := s.confirmed(v); {
 		case !s.fits(entry, v.File, v.stamps):
-		case len(entry.GetHash()) == 0 && !maps.Equal(entry.GetStamps(), v.pin): // their first reads would take different bytes
+		case len(entry.GetHash()) == 0 && !s.pinFits(entry, v):
+			doubt = doubt || len(v.stamps) == 0
 		case len(entry.GetHash()) == 0:
 			// A restore may have dropped the hash of an entry that is older than it, and left its bytes in the caches.
 			if s.GetVersionFloor() == v.floor && !slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.lags(o) != slices.Contains(v.lagging, o) }) {
@@ -192,7 +195,9 @@ func (s *Registration) note(v sighting, read bool) {
 	proved, uncompared := map[string]uint64{}, &Registration{Stamps: s.GetUncompared()}
 	for key, stamp := range v.stamps {
 		origin := api.StampOrigin(key)
-		if s.GetStamps()[origin] != 0 || v.agreed() || !read && !s.lags(origin) {
+		if api.IsInodeStamp(key) { // only a pin needs these
+			continue
+		} else if s.GetStamps()[origin] != 0 || v.agreed() || !read && !s.lags(origin) {
 			proved[key] = stamp
 		} else {
 			uncompared.stamp(map[string]uint64{key: stamp})

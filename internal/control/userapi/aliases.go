@@ -33,14 +33,17 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 		}
 		spellings[path] = append(spellings[path], typed)
 	}
-	resp := &api.FindAliasesResponse{Unanswered: true}
+	resp := &api.FindAliasesResponse{Unanswered: true, Refused: map[string]string{}}
 	var listed []listedFile
 	told := map[string]int{} // of how many paths, by origin
-	svc.lookUp(ctx, slices.Sorted(maps.Keys(spellings)), func(origin string, l originListing) {
-		listed, resp.Unanswered = append(listed, l.files...), resp.GetUnanswered() && len(l.files)+len(l.missing) == 0
-		told[origin] += len(l.files) + len(l.missing)
+	origins, refused := svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), map[string]string{}
+	svc.lookUp(ctx, origins, slices.Sorted(maps.Keys(spellings)), func(origin string, l originListing) {
+		count := len(l.files) + len(l.missing) + len(l.refused)
+		listed, resp.Unanswered = append(listed, l.files...), resp.GetUnanswered() && count == 0
+		told[origin] += count
+		maps.Copy(refused, l.refused)
 	})
-	for _, origin := range svc.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
+	for _, origin := range origins {
 		if told[origin.GetName()] < len(spellings) && !origin.GetDraining() {
 			resp.Silent = append(resp.Silent, origin.GetName())
 		}
@@ -50,27 +53,34 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 		if len(resp.GetSilent()) > 0 && !seen[path] {
 			resp.Unseen = append(resp.Unseen, typed...)
 		}
+		for _, spelling := range typed {
+			if refused[path] != "" && !seen[path] {
+				resp.Refused[spelling] = refused[path]
+			}
+		}
 	}
 	files, aliases, err := svc.splitAliases(ctx, listed)
-	asTyped := func(copies []*api.File) (typed []string) {
-		for _, f := range copies {
-			typed = append(typed, spellings[f.GetPath()]...)
-		}
-		slices.Sort(typed)
-		return slices.Compact(typed)
+	for _, f := range aliases {
+		resp.Aliases = append(resp.Aliases, spellings[f.GetPath()]...)
 	}
-	resp.Aliases, resp.Pinned = asTyped(aliases), asTyped(slices.DeleteFunc(files, func(f *api.File) bool { return !f.GetPinned() }))
+	slices.Sort(resp.Aliases)
+	resp.Aliases = slices.Compact(resp.Aliases)
+	for _, f := range slices.DeleteFunc(files, func(f *api.File) bool { return !f.GetPinned() }) {
+		for _, typed := range spellings[f.GetPath()] {
+			resp.Pinned = append(resp.Pinned, &api.File{Path: typed, OtherNames: f.GetOtherNames()})
+		}
+	}
 	return resp, errors.Join(err, ctx.Err())
 }
 
-// lookUp asks every origin for the files of some names, and calls told with each part of an answer, one at a time.
+// lookUp asks some origins for the files of some names, and calls told with each part of an answer, one at a time.
 // It does without an origin that fails, or that makes no progress for proofPatience. It holds no more than the names do, so it needs no turn.
-func (svc *Service) lookUp(ctx context.Context, paths []string, told func(origin string, l originListing)) {
+func (svc *Service) lookUp(ctx context.Context, origins []*api.Node, paths []string, told func(origin string, l originListing)) {
 	const partsAtOnce = 4 // an origin looks for several names of each at a time
-	ls := &lister{Service: svc, silence: proofPatience}
+	ls := &lister{Service: svc, silence: proofPatience, lenient: true}
 	var mu sync.Mutex
 	var all sync.WaitGroup
-	for _, origin := range svc.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
+	for _, origin := range origins {
 		all.Go(func() {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
@@ -97,55 +107,110 @@ func (svc *Service) lookUp(ctx context.Context, paths []string, told func(origin
 	all.Wait()
 }
 
-// splitAliases returns one path of each file, and the others. A path that is an alias at one origin is one at all
+// A listedName is a path, with what all the origins have there.
+type listedName struct {
+	copies []listedFile
+	// These say how likely it is to be the file's own name.
+	linked  int // 1 if it passes a symlink somewhere
+	servers int // of one origin that have it: a link is only where its file is
+	digits  int // `run2` has more than `latest`
+
+	first *listedName // an earlier name of the same file, if there is one
+	rank  int
+}
+
+func (n *listedName) path() string { return n.copies[0].GetPath() }
+
+// kept returns the earliest name of the same file.
+func (n *listedName) kept() *listedName {
+	for n.first != nil {
+		n = n.first
+	}
+	return n
+}
+
+// namesOf returns the listed paths, the likeliest to be a file's own name first.
+func namesOf(listed []listedFile) (names []*listedName) {
+	slices.SortStableFunc(listed, func(a, b listedFile) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
+	for len(listed) > 0 {
+		n, count := &listedName{}, 0
+		for ; count < len(listed) && listed[count].GetPath() == listed[0].GetPath(); count++ {
+			if n.servers = max(n.servers, len(listed[count].inodes)); listed[count].linked {
+				n.linked = 1
+			}
+		}
+		n.copies, listed = listed[:count], listed[count:]
+		for _, c := range n.path() {
+			if unicode.IsDigit(c) {
+				n.digits++
+			}
+		}
+		names = append(names, n)
+	}
+	slices.SortStableFunc(names, func(a, b *listedName) int {
+		return cmp.Or(cmp.Compare(a.linked, b.linked), cmp.Compare(b.servers, a.servers), cmp.Compare(b.digits, a.digits))
+	})
+	return names
+}
+
+type inode struct {
+	origin string
+	number uint64
+}
+
+// inodes returns those of a name's copies, once each. Those that are not told have the number 0.
+func (n *listedName) inodes() (all []inode) {
+	for _, f := range n.copies {
+		for _, number := range f.inodes {
+			if i := (inode{f.GetOrigins()[0], number}); !slices.Contains(all, i) {
+				all = append(all, i)
+			}
+		}
+	}
+	return all
+}
+
+// join ties together the names that lead to one inode on any server. It returns the earliest name of each inode.
+func join(names []*listedName) map[inode]*listedName {
+	earliest := map[inode]*listedName{}
+	for rank, n := range names {
+		n.rank = rank
+		for _, i := range n.inodes() {
+			if other := earliest[i]; other == nil && i.number != 0 {
+				earliest[i] = n
+			} else if other == nil {
+				continue
+			} else if a, b := other.kept(), n.kept(); a.rank < b.rank {
+				b.first = a
+			} else if a != b {
+				a.first = b
+			}
+		}
+	}
+	return earliest
+}
+
+// splitAliases returns one path of each file, and the others. A path that is an alias on one server is one on all
 // that have the same bytes there, since a mirror may have copied what a link leads to.
 //
 // It keeps a path that passes no symlink. If that does not settle it, as on XRootD, which does not tell, the path is pinned:
-// should it be a link that moves, its jobs fail. To make that rare it takes the one with most digits, as `run2` has more than `latest`.
+// should it be a link that moves, its jobs fail.
 func (svc *Service) splitAliases(ctx context.Context, listed []listedFile) (files, others []*api.File, _ error) {
-	linked := map[string]int{}
-	for i, f := range listed {
-		if f.linked {
-			linked[f.GetPath()] = 1
-		}
-		for _, c := range f.GetPath() {
-			if unicode.IsDigit(c) {
-				listed[i].digits++
-			}
-		}
-	}
-	slices.SortStableFunc(listed, func(a, b listedFile) int {
-		return cmp.Or(cmp.Compare(linked[a.GetPath()], linked[b.GetPath()]), cmp.Compare(b.digits, a.digits), cmp.Compare(a.GetPath(), b.GetPath()))
-	})
-	type inode struct {
-		origin string
-		number uint64
-	}
-	kept, aliases, separate, pinned := map[inode]string{}, map[string]bool{}, map[string]bool{}, map[string]bool{}
-	for _, f := range listed {
-		key := inode{f.GetOrigins()[0], f.inode}
-		if first, ok := kept[key]; ok && first != f.GetPath() {
-			aliases[f.GetPath()] = true
-			if linked[first] == linked[f.GetPath()] {
-				pinned[first] = true
-			}
-			continue
-		}
-		separate[f.GetPath()] = true
-		if f.inode != 0 {
-			kept[key] = f.GetPath()
-		}
-	}
+	names := namesOf(listed)
+	earliest := join(names)
 	var disputed []*api.File
-	for _, f := range listed {
-		if !aliases[f.GetPath()] {
-			f.Pinned = pinned[f.GetPath()]
-			files = append(files, f.File)
-			continue
+	for _, n := range names {
+		kept, inodes := n.kept(), n.inodes()
+		inDispute := len(inodes) > 1 && slices.ContainsFunc(inodes, func(i inode) bool { return earliest[i] != kept })
+		for _, f := range n.copies {
+			if kept == n {
+				files = append(files, f.File)
+			} else if others = append(others, f.File); inDispute {
+				disputed = append(disputed, proto.CloneOf(f.File))
+			}
 		}
-		others = append(others, f.File)
-		if separate[f.GetPath()] {
-			disputed = append(disputed, proto.CloneOf(f.File))
+		if f := kept.copies[0]; kept != n && kept.linked == n.linked {
+			f.Pinned, f.OtherNames = true, api.AddOtherNames(f.GetOtherNames(), n.path())
 		}
 	}
 	return files, others, svc.checkAliases(ctx, disputed)

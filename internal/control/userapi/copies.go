@@ -63,8 +63,14 @@ func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) b
 
 // Vouch implements api.ReplicasHandler.
 func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchResponse, error) {
-	vouched, err := read(ctx, svc, func(r pebble.Reader) (bool, error) { return catalog.Vouched(r, req.GetFile()) })
-	return &api.VouchResponse{Vouched: vouched}, err
+	return read(ctx, svc, func(r pebble.Reader) (*api.VouchResponse, error) {
+		vouched, err := catalog.Vouched(r, req.GetFile())
+		if err != nil {
+			return nil, err
+		}
+		names, err := catalog.OtherNames(r, req.GetFile())
+		return &api.VouchResponse{Vouched: vouched, OtherNames: names}, err
+	})
 }
 
 // askHashes returns the answers of those origins that give one.
@@ -93,19 +99,37 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 
 // checkFirstRead keeps an entry from getting its hash from a file's old version, or from another file that a link has moved to.
 func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest) error {
-	_, err := read(ctx, svc, func(r pebble.Reader) (*api.File, error) {
+	caller := auth.Caller(ctx).GetName()
+	unread, err := read(ctx, svc, func(r pebble.Reader) (*api.File, error) {
 		entry, err := catalog.File(r, req.GetFile())
 		if err != nil || len(entry.GetHash()) > 0 {
 			return nil, err
 		}
-		if catalog.Strayed(entry, auth.Caller(ctx).GetName(), req.GetStamps()) {
-			return nil, record.Refuse(record.ErrTooEarly, "was one of several names of a file when it was added, and now leads to another: add the file again by its own name")
-		}
-		lags, err := catalog.Lags(r, entry, auth.Caller(ctx).GetName(), req.GetStamps())
+		lags, err := catalog.Lags(r, entry, caller, req.GetStamps())
 		if lags {
 			err = record.Refuse(record.ErrTooEarly, "is still the version that was replaced at %v", entry.GetOrigins())
 		}
-		return nil, err
+		return entry, err
 	})
-	return err
+	if err != nil || !unread.GetPinned() || req.GetNamesAgree() || catalog.PinHolds(unread, caller, req.GetStamps()) || svc.pinHoldsElsewhere(ctx, unread, caller) {
+		return err
+	}
+	return record.Refuse(record.ErrTooEarly, "was one of several names of a file when it was added, and may now lead to another: add the file again by its own name")
+}
+
+// pinHoldsElsewhere reports whether another origin still has the file that was listed. It asks only those
+// that the caller has had to compare its copy with.
+func (svc *Service) pinHoldsElsewhere(ctx context.Context, entry *api.File, caller string) bool {
+	ctx, cancel := context.WithTimeout(ctx, hashPatience)
+	defer cancel()
+	others := slices.DeleteFunc(holders(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool {
+		return n.GetName() == caller || n.GetDraining() || entry.GetStamps()[n.GetName()] == 0
+	})
+	holds := false
+	svc.lookUp(ctx, others, []string{entry.GetPath()}, func(origin string, l originListing) {
+		holds = holds || slices.ContainsFunc(l.files, func(f listedFile) bool {
+			return f.GetSize() == entry.GetSize() && catalog.PinHolds(entry, origin, f.GetStamps())
+		})
+	})
+	return holds
 }

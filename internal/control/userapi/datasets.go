@@ -20,6 +20,12 @@ import (
 	"example.org/tess/internal/platform/auth"
 )
 
+// These bound what a user's list can put in a pinned entry.
+const (
+	mostStamps      = 64
+	longestStampKey = 400
+)
+
 // A listing is some or all of the files of a new dataset, in order.
 type listing struct {
 	files     []*api.File
@@ -168,9 +174,17 @@ func (svc *Service) listTrusted(files []*api.File) ([]*api.File, error) {
 				return nil, invalid("%q is said to be at %q, which is not an origin: see `tess grid`", f.GetPath(), origin)
 			}
 		}
+		few := len(f.GetStamps()) <= mostStamps
 		maps.DeleteFunc(f.Stamps, func(key string, _ uint64) bool {
-			return !slices.Contains([]string{"", api.MarkSuffix, api.InodeSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || directory.Node(api.StampOrigin(key)) == nil
+			known := slices.Contains([]string{"", api.MarkSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || api.IsInodeStamp(key) && few && len(key) <= longestStampKey
+			return !known || directory.Node(api.StampOrigin(key)) == nil
 		})
+		f.OtherNames = api.AddOtherNames(nil, f.GetOtherNames()...)
+		for i, name := range f.GetOtherNames() {
+			if f.OtherNames[i], err = split.CleanPath(name); err != nil {
+				return nil, err
+			}
+		}
 		f.Id, f.Hash, f.Object = 0, nil, ""
 	}
 	return distinct(files)
@@ -192,6 +206,7 @@ func distinct(files []*api.File) ([]*api.File, error) {
 		}
 		catalog.AddOrigins(first, f)
 		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps(), Pinned: f.GetPinned()})
+		first.OtherNames = api.AddOtherNames(first.GetOtherNames(), f.GetOtherNames()...)
 	}
 	return out, nil
 }

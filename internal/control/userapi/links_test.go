@@ -1,6 +1,7 @@
 package userapi_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -58,9 +59,7 @@ func TestAPathMeansWhatTheNewestAddSawThere(t *testing.T) {
 func TestANameThatStandsForSeveralNeverGivesAnotherFile(t *testing.T) {
 	t.Parallel()
 	g := start(t, func(*api.Settings) {})
-	link := func(name, target string) {
-		g.check(os.RemoveAll(g.Archive+"/"+name), os.Link(g.Archive+"/"+target, g.Archive+"/"+name))
-	}
+	link := func(name, target string) { g.hardLink(g.Archive, name, target) }
 	g.Write(g.Archive, "next", []byte("new"))
 	g.Write(g.Archive, "run/run2", []byte("two"))
 	link("run/latest", "run/run2")
@@ -77,5 +76,121 @@ func TestANameThatStandsForSeveralNeverGivesAnotherFile(t *testing.T) {
 		g.refuses("one of several names", "cat", "--region", "r0", "d", folder+"/current")
 		g.gives("old", "d", folder+"/old")
 		g.gives("new", g.add(args...), folder+"/current")
+	}
+}
+
+// pinnedFolder writes a file with two names, of which `current` will count, and another file of that size.
+func (g grid) pinnedFolder(top, folder string) {
+	g.Write(top, folder+"/old", []byte("old"))
+	g.Write(top, folder+"/other", []byte("new"))
+	g.hardLink(top, folder+"/current", folder+"/old")
+}
+
+func (g grid) hardLink(top, name, target string) {
+	g.check(os.RemoveAll(top+"/"+name), os.Link(top+"/"+target, top+"/"+name))
+}
+
+func TestAPinFailsOnlyANameThatMayHaveMoved(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.Write(g.Work, "list", []byte("listed/current\t3\nlisted/old\t3\n"))
+	datasets := map[string]string{}
+	for folder, args := range map[string][]string{"restored": {"restored"}, "listed": {"--from", "list"}, "unlinked": {"unlinked"}, "moved": {"moved"}, "rotated": {"rotated"}} {
+		g.pinnedFolder(g.Archive, folder)
+		datasets[folder] = g.add(args...)
+		g.check(os.Rename(g.Archive+"/"+folder, g.Archive+"/was-"+folder)) // which keeps its inodes taken
+		g.pinnedFolder(g.Archive, folder)
+	}
+	g.check(os.Remove(g.Archive+"/unlinked/current"), os.Remove(g.Archive+"/rotated/old"))
+	g.Write(g.Archive, "unlinked/current", []byte("old"))
+	for _, folder := range []string{"restored", "listed", "unlinked"} {
+		g.gives("old", datasets[folder], folder+"/current")
+	}
+	for _, folder := range []string{"moved", "rotated"} {
+		g.hardLink(g.Archive, folder+"/current", folder+"/other")
+		g.refuses("one of several names", "cat", "--region", "r0", datasets[folder], folder+"/current")
+	}
+}
+
+func TestAPinHoldsAtAnOriginThatJoinsLater(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	mirror, datasets := t.TempDir(), map[string]string{}
+	for folder, moves := range map[string]string{"moved": "current", "sound": "old"} {
+		g.pinnedFolder(g.Archive, folder)
+		datasets[folder] = g.add(folder)
+		g.hardLink(g.Archive, folder+"/"+moves, folder+"/other")
+	}
+	g.check(os.CopyFS(mirror, os.DirFS(g.Archive)))
+	g.addOrigin("b", mirror)
+	g.refuses("one of several names", "cat", "--region", "r0", datasets["moved"], "moved/current")
+	g.gives("old", datasets["sound"], "sound/current")
+}
+
+func TestOneOriginVouchesForAPinnedFileThatAnotherHasCopied(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	b.noBytes.Store(true) // so that the add gives no hash
+	g.pinnedFolder(g.Archive, "run")
+	g.Write(b.dir, "run/current", []byte("old"))
+	dataset := g.add("run")
+	g.check(os.Rename(g.Archive+"/run", g.Archive+"/was"))
+	g.Write(g.Archive, "run/current", []byte("old"))
+	b.noBytes.Store(false)
+	g.gives("old", dataset, "run/current")
+	if out, said, _ := g.Try("grid", "--check"); strings.Contains(out+said, "bad replicas") {
+		t.Errorf("a sound copy was set aside: %s%s", out, said)
+	}
+}
+
+func TestAFileHasOneEntryWhetherOrNotItsOtherNamesAreAdded(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.Write(g.Work, "list", []byte("c/current\t3\n"))
+	for folder, adds := range map[string][][]string{"a": {{"a"}, {"a/current"}}, "b": {{"b/current"}, {"b"}}, "c": {{"c"}, {"--from", "list"}}} {
+		g.pinnedFolder(g.Archive, folder)
+		first, second := g.add(adds[0]...), g.add(adds[1]...)
+		if one, two := g.entries(first)[0], g.entries(second)[0]; one.GetId() != two.GetId() {
+			t.Errorf("%v gave %v and %v", adds, one, two)
+		}
+		g.hardLink(g.Archive, folder+"/current", folder+"/other")
+		g.refuses("one of several names", "cat", "--region", "r0", second, folder+"/current")
+	}
+}
+
+func TestAPathThatIsRefusedHidesNoOtherOfAList(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	list := "a/bad\t3\nlatest/meta\t3\n"
+	for i := range 50 {
+		g.Write(g.Archive, fmt.Sprint("run", i, "/meta"), []byte("run"))
+		list += fmt.Sprint("run", i, "/meta\t3\n")
+	}
+	g.check(os.Mkdir(g.Archive+"/a", 0o755))
+	g.relink(g.Archive, "a/bad", "/outside")
+	g.relink(g.Archive, "latest", "run7")
+	g.Write(g.Work, "list", []byte(list))
+	if files := g.entries(g.add("--from", "list")); len(files) != 51 {
+		t.Errorf("50 files, a link to one and a bad path count as %d", len(files))
+	}
+	g.relink(g.Archive, "a/meta", "/outside")
+	g.Write(g.Work, "list", []byte(list+"a/meta\t3\n"))
+	g.refuses(`"a/meta" cannot be served`, "dataset", "add", "d", "--from", "list")
+}
+
+func TestAliasesDoNotUseUpWhatAnAddCompares(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	mirror := t.TempDir()
+	for _, top := range []string{g.Archive, mirror} {
+		g.Write(top, "run/f", make([]byte, 8<<20))
+		for i := range 520 { // over 4 GiB
+			g.relink(top, fmt.Sprint("run/link", i), "f")
+		}
+	}
+	g.addOrigin("b", mirror)
+	if files := g.entries(g.add("run")); len(files) != 1 || len(files[0].GetHash()) == 0 {
+		t.Errorf("the add did not compare the copies: %v", files)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -29,6 +30,7 @@ type lister struct {
 	*Service
 	silence   time.Duration
 	skipEmpty bool
+	lenient   bool // a path that cannot be served fails no other
 	matching  matchBudget
 
 	mu      sync.Mutex
@@ -60,9 +62,8 @@ func (ls *lister) grow(ctx context.Context, entries int) (err error) {
 // A listedFile is one origin's copy of a file.
 type listedFile struct {
 	*api.File
-	inode  uint64
+	inodes []uint64 // of its copies on the data servers; 0 if that is not told
 	linked bool
-	digits int32 // in its path
 }
 
 // An emptyFolder may be where a disk belongs that is not mounted.
@@ -77,6 +78,7 @@ type originListing struct {
 	empty    []emptyFolder
 	missing  map[string]bool   // at all of them
 	unproven map[string]string // why one of them may have more than it has listed
+	refused  map[string]string // why a path cannot be served, if the lister is lenient
 }
 
 // askOrigins returns each origin's files at or under some paths, or those of them that keep accepts.
@@ -143,8 +145,8 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 			err = liveness.ErrSilent
 		}
 	}()
-	l = originListing{missing: map[string]bool{}, unproven: map[string]string{}}
-	stream, err := ls.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
+	l = originListing{missing: map[string]bool{}, unproven: map[string]string{}, refused: map[string]string{}}
+	stream, err := ls.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true, AllowRefused: ls.lenient})
 	if err != nil {
 		return l, err
 	}
@@ -165,13 +167,18 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 			where := fmt.Sprintf("the data server %s of the origin %s", part.GetServer(), origin.GetName())
 			l.empty = append(l.empty, emptyFolder{where, part.GetPath(), part.GetOrdinary()})
 		}
+		maps.Copy(l.refused, page.GetRefused())
+		others := map[int][]uint64{}
+		for _, c := range page.GetOtherCopies() {
+			others[int(c.GetFile())] = append(others[int(c.GetFile())], c.GetInode())
+		}
 		for i, f := range page.GetFiles() {
 			if keep != nil && !keep(f.GetPath()) {
 				continue
 			}
-			listed := listedFile{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()}}
+			listed := listedFile{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()}, inodes: append(others[i], 0)}
 			if i < min(len(page.GetInodes()), len(page.GetLinked())) {
-				listed.inode, listed.linked = page.GetInodes()[i], page.GetLinked()[i]
+				listed.inodes[len(others[i])], listed.linked = page.GetInodes()[i], page.GetLinked()[i]
 			}
 			l.files = append(l.files, listed)
 		}

@@ -38,7 +38,9 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
 	all := slices.Concat(l.files, l.aliases)
 	for _, f := range all {
-		f.Pinned = f.GetPinned() && l.proven // other appends would keep the mark without the stamps
+		if !l.proven { // other appends would keep the mark without the stamps
+			f.Pinned, f.OtherNames = false, nil
+		}
 	}
 	files, err := svc.pick(ctx, all, func(r pebble.Reader, f *api.File) (bool, error) {
 		if len(f.GetStamps()) > 0 {
@@ -56,9 +58,7 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		return err
 	}
 	if l.proven {
-		files, err := svc.toHash(ctx, slices.DeleteFunc(all, func(f *api.File) bool { return unheard[f] }), claimant)
-		svc.fetchHashes(ctx, files)
-		return err
+		return svc.compare(ctx, l, unheard, claimant)
 	}
 	// This may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
 	// this request, no block of them can have left: an origin looks at the archive again before it serves what it has hashed.
@@ -68,6 +68,24 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		return errUpgrading
 	}
 	return err
+}
+
+// compare gives a listing its hashes. Its aliases get only the time that its files leave, and are not counted with them.
+func (svc *Service) compare(ctx context.Context, l *listing, unheard map[*api.File]bool, claimant string) error {
+	var groups [][]*api.File
+	for _, group := range [][]*api.File{l.files, l.aliases} {
+		files, err := svc.toHash(ctx, slices.DeleteFunc(slices.Clone(group), func(f *api.File) bool { return unheard[f] }), claimant)
+		if err != nil {
+			return err
+		}
+		groups = append(groups, files)
+	}
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	for _, files := range groups {
+		svc.fetchHashes(ctx, files)
+	}
+	return nil
 }
 
 // toHash returns the files whose stamps leave doubt, and then those whose first read would need several origins,
@@ -183,7 +201,7 @@ func (svc *Service) askStamps(ctx context.Context, files []*api.File) map[copyAt
 	told, unproven := &api.HashResponse{}, &api.HashResponse{Unproven: true}
 	brief, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
-	svc.lookUp(brief, slices.Sorted(maps.Keys(asked)), func(origin string, l originListing) {
+	svc.lookUp(brief, svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), slices.Sorted(maps.Keys(asked)), func(origin string, l originListing) {
 		for path := range l.missing {
 			answers[copyAt{origin, path}] = told
 		}

@@ -59,8 +59,7 @@ func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashRespo
 		} else if p.err != nil {
 			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
 			unproven := errors.Is(p.err, archive.ErrUnproven)
-			final := errors.Is(p.err, errBadCopy) || errors.Is(p.err, archive.ErrMissing) || errors.Is(p.err, archive.ErrInvalid)
-			return &api.HashResponse{Failed: !final && !unproven, Unproven: unproven}, nil
+			return &api.HashResponse{Failed: !noGoodCopy(p.err) && !unproven, Unproven: unproven}, nil
 		}
 		return &api.HashResponse{Hash: p.tree.Hash[:]}, nil
 	case <-ctx.Done():
@@ -116,6 +115,32 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
 	}
 	return tree, cmp.Or(err, ctx.Err())
+}
+
+// namesAgree reports whether a pinned file has the same bytes under all the names that it stands for.
+// It then makes no difference which of them the dataset chose, and its inode need not be the one that was listed.
+func (t *trees) namesAgree(p *preparation, file *api.File, listed archive.Entry, hash content.Hash) (bool, error) {
+	resp, err := ask(t, p, t.copies.Vouch, &api.VouchRequest{File: file.GetId()})
+	if err != nil {
+		return false, fmt.Errorf("ask for the other names of %q: %w", file.GetPath(), err)
+	}
+	for _, name := range resp.GetOtherNames() {
+		if other, err := t.look(t.life, name); err == nil && other.Inode != 0 && other.Inode == listed.Inode {
+			continue
+		}
+		tree, err := t.hashAsItIs(t.life, p, &api.File{Path: name, Size: file.GetSize()})
+		if noGoodCopy(err) || errors.Is(err, errCopiesDiffer) || err == nil && tree.Hash != hash {
+			return false, nil
+		} else if err != nil {
+			return false, t.trouble.note(fmt.Errorf("cannot compare %q with its other name: %w", file.GetPath(), err))
+		}
+	}
+	return len(resp.GetOtherNames()) > 0, nil
+}
+
+// noGoodCopy reports whether an error of hashAsItIs will not pass.
+func noGoodCopy(err error) bool {
+	return errors.Is(err, errBadCopy) || errors.Is(err, archive.ErrMissing) || errors.Is(err, archive.ErrInvalid)
 }
 
 // hashServers hashes the copies that can be read, if the archive has several.

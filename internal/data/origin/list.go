@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/origin/archive"
@@ -22,8 +24,10 @@ func stamps(origin string, e archive.Entry) map[string]uint64 {
 	if e.Mark != 0 {
 		stamps[origin+api.MarkSuffix] = e.Mark
 	}
-	if e.Number != 0 {
-		stamps[origin+api.InodeSuffix] = e.Number
+	for server, number := range e.Numbers {
+		if number != 0 {
+			stamps[strings.TrimSuffix(origin+api.InodeSuffix+"/"+server, "/")] = number
+		}
 	}
 	if e.Weak {
 		stamps[origin+api.WeakSuffix] = 1
@@ -65,7 +69,7 @@ func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(listedAtOnce)
 	for _, typed := range req.GetPaths() {
-		group.Go(func() error { return s.listPath(ctx, typed, req.GetAllowMissing(), p) })
+		group.Go(func() error { return s.listPath(ctx, typed, req, p) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
@@ -73,7 +77,7 @@ func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect
 	return stream.Send(&p.page)
 }
 
-func (s *server) listPath(ctx context.Context, typed string, allowMissing bool, p *pager) error {
+func (s *server) listPath(ctx context.Context, typed string, req *api.ListRequest, p *pager) error {
 	path, err := archive.Clean(typed)
 	if err = cmp.Or(err, ctx.Err()); err == nil {
 		err = s.archive.List(ctx, path, func(e archive.Entry) error {
@@ -81,7 +85,7 @@ func (s *server) listPath(ctx context.Context, typed string, allowMissing bool, 
 		})
 	}
 	switch unproven := errors.Is(err, archive.ErrUnproven); {
-	case allowMissing && (unproven || errors.Is(err, archive.ErrMissing)):
+	case req.GetAllowMissing() && (unproven || errors.Is(err, archive.ErrMissing)):
 		return p.add(func(page *api.ListResponse) {
 			page.Missing = append(page.Missing, typed)
 			if unproven {
@@ -90,6 +94,10 @@ func (s *server) listPath(ctx context.Context, typed string, allowMissing bool, 
 		})
 	case errors.Is(err, archive.ErrMissing):
 		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, archive.ErrInvalid) && req.GetAllowRefused():
+		return p.add(func(page *api.ListResponse) {
+			proto.Merge(page, &api.ListResponse{Refused: map[string]string{typed: err.Error()}})
+		})
 	case errors.Is(err, archive.ErrInvalid):
 		return connect.NewError(connect.CodeInvalidArgument, err)
 	case err != nil:
@@ -105,6 +113,9 @@ func addEntry(page *api.ListResponse, origin string, e archive.Entry) {
 	case e.EmptyFolder:
 		page.EmptyFolders = append(page.EmptyFolders, e.Path)
 	default:
+		for _, inode := range e.OtherInodes {
+			page.OtherCopies = append(page.OtherCopies, &api.OtherCopy{File: uint32(len(page.GetFiles())), Inode: inode})
+		}
 		page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(origin, e)})
 		page.Inodes, page.Linked = append(page.Inodes, e.Inode), append(page.Linked, e.Linked)
 	}

@@ -160,9 +160,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		case file.GetPinned() && listed.Stamp != 0 && !t.current(file, listed): // the stamps would vouch for the bytes of another file
 			err = fmt.Errorf("%q changed while it was read", file.GetPath())
 		default:
-			p.watchdog.Pause()
-			fault, err = t.judge(file, listed, r.tree, r.adler32, repeated)
-			p.watchdog.Resume()
+			fault, err = t.judge(p, file, listed, r.tree, r.adler32, repeated)
 		}
 		good := err == nil && fault == "" && (believed || repeated)
 		r.copy.finish(good && r.copy != nil && t.current(file, listed))
@@ -251,17 +249,42 @@ func (t *trees) look(ctx context.Context, name string) (listed archive.Entry, er
 
 func (t *trees) logPatience() time.Duration { return max(t.node.Directory().Lease(), 10*time.Second) }
 
+// ask calls the leader for a preparation, whose archive is not to blame for the wait.
+func ask[Req, Resp any](t *trees, p *preparation, call func(context.Context, *Req) (*Resp, error), req *Req) (*Resp, error) {
+	p.watchdog.Pause()
+	defer p.watchdog.Resume()
+	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
+	defer cancel()
+	return dial.Retry(ctx, 250*time.Millisecond, call, req)
+}
+
+// refusal returns why the leader takes no hash from a replica, or "".
+func refusal(err error) string {
+	if refused, ok := errors.AsType[*connect.Error](err); ok && refused.Code() == connect.CodeFailedPrecondition && connect.IsWireError(err) {
+		return refused.Message()
+	}
+	return ""
+}
+
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
 // the one in a request is not covered by the reader's capability.
-func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, sum uint32, repeated bool) (fault string, err error) {
+func (t *trees) judge(p *preparation, file *api.File, listed archive.Entry, tree *content.Tree, sum uint32, repeated bool) (fault string, err error) {
 	if file.Adler32 != nil && sum != file.GetAdler32() {
 		return fmt.Sprintf("has adler32 %08x, and the catalogue says %08x", sum, file.GetAdler32()), nil
 	}
-	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
-	defer cancel()
-	logged, err := dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed)})
-	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition && connect.IsWireError(err) {
-		return refusal.Message(), nil
+	req := &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed)}
+	logged, err := ask(t, p, t.custody.SetHash, req)
+	if refusal(err) != "" {
+		agree, failure := t.namesAgree(p, file, listed, tree.Hash)
+		if failure != nil {
+			return "", failure
+		} else if agree {
+			req.NamesAgree = true
+			logged, err = ask(t, p, t.custody.SetHash, req)
+		}
+	}
+	if fault = refusal(err); fault != "" {
+		return fault, nil
 	} else if err != nil {
 		return "", fmt.Errorf("log the hash of %q: %w", file.GetPath(), err)
 	}
@@ -275,7 +298,7 @@ func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, 
 	}
 	// Nothing is left that has the logged hash. With another stamp beside it, the next listing gets an entry of its own.
 	listed.Stamp = ^listed.Stamp
-	_, err = dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: logged.GetHash(), Stamps: stamps(t.node.Name, listed)})
+	_, err = ask(t, p, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: logged.GetHash(), Stamps: stamps(t.node.Name, listed)})
 	return fault + " (to take it as it is now, add it to a dataset again)", err
 }
 

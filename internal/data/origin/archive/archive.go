@@ -54,8 +54,8 @@ type Entry struct {
 	// Stamp and Mark change when the file is replaced, and each is 0 if the archive does not tell. Stamp is of
 	// its times or tag, and Mark of its inode and of its other copies. Catalogues keep both, so neither can be redefined.
 	Stamp, Mark uint64
-	// Number is the inode's alone, if Mark rests on more than that.
-	Number uint64
+	// Numbers are the inodes' alone, if Mark rests on more than that. They go by data server, or by "" outside a cluster.
+	Numbers map[string]uint64
 	// Weak says that they rest on the size and the date alone, which another file can be given.
 	Weak bool
 	// Settle is how long the file could still be written without a change to them, since clocks tick.
@@ -65,6 +65,8 @@ type Entry struct {
 	Linked bool
 	// Copies are the servers that each hold the file.
 	Copies []Source
+	// OtherInodes has the Inode of each copy but the first.
+	OtherInodes []uint64
 
 	holders []holder // folders above it
 }

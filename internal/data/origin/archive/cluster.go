@@ -150,11 +150,18 @@ func addCopy(file *Entry, other Entry, at webDAV) (*Entry, error) {
 	switch {
 	case file == nil:
 		other.Copies = []Source{at}
+		if number := other.Numbers[""]; at.inCluster {
+			other.Numbers = map[string]uint64{at.base.Host: number}
+		}
 		return &other, nil
 	case file.Size != other.Size:
 		return nil, fmt.Errorf("%q %w: it has %d bytes on %s, and %d in another copy", file.Path, ErrInvalid, other.Size, at.base.Host, file.Size)
 	}
 	file.Copies, file.Settle, file.Weak = append(file.Copies, at), max(file.Settle, other.Settle), file.Weak || other.Weak
+	file.OtherInodes = append(file.OtherInodes, other.Inode)
+	if at.inCluster {
+		file.Numbers[at.base.Host] = other.Numbers[""]
+	}
 	file.holders = slices.Concat(file.holders, other.holders)
 	file.Mark = stamp(fmt.Sprint(file.Mark, other.Stamp, other.Mark))
 	return file, nil

@@ -123,6 +123,12 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	if len(before.Copies) != 2 || !before.Same(entry(t, a, "run", "run/both")) {
 		t.Errorf("a file with two copies is %+v alone, and %+v in its folder", before, entry(t, a, "run", "run/both"))
 	}
+	check(t, os.Symlink("both", top+"/data2/run/link"))
+	link := entry(t, a, "run", "run/link")
+	if at := link.Copies[0].(webDAV).base.Host; len(before.OtherInodes) != 1 || link.Inode != before.OtherInodes[0] || len(before.Numbers) != 2 || link.Numbers[at] == 0 || link.Numbers[at] != before.Numbers[at] {
+		t.Errorf("a link on the second server is %+v, and its file %+v", link, before)
+	}
+	check(t, os.Remove(top+"/data2/run/link"))
 	put(t, top+"/new", "/RUN/BOTH")
 	check(t, os.Rename(top+"/new", top+"/data2/run/both"))
 	if before.Same(entry(t, a, "run", "run/both")) {

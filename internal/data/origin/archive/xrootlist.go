@@ -44,7 +44,7 @@ func (f xrootFile) describe(e *Entry, host string) {
 	e.Mark, e.Weak = stamp(fmt.Sprint(f.inode, f.changed)), false
 	e.Settle = settle(time.Unix(f.changed, 0), time.Second)
 	if f.inode != 0 {
-		e.Inode, e.Number = stamp(host, f.id, fmt.Sprint(e.Size, e.Stamp, f.changed)), f.inode
+		e.Inode, e.Numbers = stamp(host, f.id, fmt.Sprint(e.Size, e.Stamp, f.changed)), map[string]uint64{"": f.inode}
 	}
 }
 
