@@ -110,8 +110,8 @@ def test_no_step_is_taken_once_a_set_up_file_has_gone(tmp_path):
         steps.write(b"0 1 0 0 \n")
         assert asks.readline() == b""
         assert program.wait() == 0
+        assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
         assert steps.readline() == b"0 1 0 0 \n"
-    assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
 
 
 @pytest.mark.parametrize(("piped", "served"), [(False, 3), (True, 1)])
