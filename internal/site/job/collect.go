@@ -107,6 +107,9 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 
 // newGathering starts taking files out of the attempt's sandbox. The caller must close it.
 func (a *Attempt) newGathering() (*gathering, error) {
+	if err := a.sent.dateChanges(a.box); err != nil {
+		return nil, err
+	}
 	work, err := openWork(a.box)
 	if err != nil {
 		return nil, err

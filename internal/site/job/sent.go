@@ -27,6 +27,7 @@ type sentFile struct {
 	fs.FileInfo
 	key      filetree.Key // zero unless it is from a tree
 	restored bool         // from a save, so it is no copy for another job
+	sum      fileSum
 }
 
 func (s sentFiles) has(name string) bool { return s[name].FileInfo != nil }
@@ -116,6 +117,9 @@ func (s *software) takeOut(box *sandbox.Sandbox, user string, files sentFiles) (
 	c := &workingCopy{user: user, dir: s.newDir(), files: files}
 	s.mu.Unlock()
 	if err := os.Mkdir(c.dir, 0o700); err != nil {
+		return c, err
+	}
+	if err := files.dateChanges(box); err != nil {
 		return c, err
 	}
 	return c, files.move(box.Work(), c.dir)
@@ -277,7 +281,7 @@ func (a *Attempt) putSent() (err error) {
 			a.bundle.spoil()
 			a.runner.software.dropCopies()
 		}
-		return err
+		return cmp.Or(err, a.sent.noteSums(a.box))
 	}
 	work, err := openWork(a.box)
 	if err != nil {
@@ -285,7 +289,7 @@ func (a *Attempt) putSent() (err error) {
 	}
 	defer work.Close()
 	a.sent, err = work.unpack(a.bundle.path)
-	return cmp.Or(intact(a.bundle.stamp), err)
+	return cmp.Or(intact(a.bundle.stamp), err, a.sent.noteSums(a.box))
 }
 
 // keepSent keeps the sent files that are in the attempt's sandbox, in which no program may be running.

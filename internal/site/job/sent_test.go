@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // tree is files, and folders whose names end in a slash, as they are sent by content. They are few enough to need no pack.
@@ -70,4 +71,33 @@ func TestADamagedTreeIsFetchedAgain(t *testing.T) {
 	}
 	m.run(b).ends(machineAtFault, errDamaged.Error())
 	m.run(b).gives(map[string]string{"stdout": "whole"})
+}
+
+// onTmpfs puts the sandboxes, and the copies that are kept of sent files, where a write through a map changes no date.
+func onTmpfs(t *testing.T) func(*sandbox.Config, *Config) {
+	return func(box *sandbox.Config, cfg *Config) {
+		dir, err := os.MkdirTemp("/dev/shm", "tess-test-")
+		must(t, err)
+		t.Cleanup(func() { _ = sandbox.RemoveAll(dir) })
+		box.Dir, cfg.Dir = dir+"/cells", dir+"/jobs"
+	}
+}
+
+func TestAWriteThroughAMapCountsAsAChange(t *testing.T) {
+	m := newMachine(t, onTmpfs(t))
+	const raise = `python3 -c 'import mmap; f = open("d/w", "r+b"); m = mmap.mmap(f.fileno(), 0); m[0] += 1'; cat d/w; `
+	files := map[string]string{"d/": "", "d/w": "1", "d/same": "S"}
+	b := shell(raise + "exit 1")
+	b.Bundle = m.tree(files)
+	m.run(b).ends(failed, "code 1")
+	delete(files, "d/")
+	for _, bundle := range []*api.Input{b.GetBundle(), b.GetBundle(), m.bundle(files)} {
+		b := shell(raise)
+		b.Bundle = bundle
+		m.run(b).gives(map[string]string{"stdout": "2", "d/w": "2"})
+	}
+	steps := shell(raise+"stat -c %z d/same >born", "{slice}")
+	steps.Bundle, steps.Program.Slices, steps.Program.Outputs = b.GetBundle(), 3, []string{"born"}
+	steps.Program.Merge = []string{"sh", "-c", "sort -u {parts} | wc -l >{output}"}
+	m.run(steps).gives(map[string]string{"stdout": "222", "born": "1\n"})
 }

@@ -244,7 +244,7 @@ func (s sentFiles) recognise(w workdir, state []file) error {
 		if err != nil {
 			return err
 		}
-		s[f.name] = sentFile{FileInfo: info, key: s[f.name].key, restored: true}
+		s[f.name] = sentFile{FileInfo: info, key: s[f.name].key, sum: s[f.name].sum, restored: true}
 	}
 	return nil
 }

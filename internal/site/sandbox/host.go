@@ -49,6 +49,7 @@ type Host struct {
 	secrets   *secrets
 	who       identity
 	maxIdle   int
+	dated     bool // see DatesEveryWrite
 	isolation error
 	cgroups   string // the parent of the sandboxes' control groups, if they have any
 	watching  error  // why they have none
@@ -82,7 +83,7 @@ func New(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{dir: dir, maxIdle: cfg.MaxIdle}
+	h := &Host{dir: dir, maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir)}
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}

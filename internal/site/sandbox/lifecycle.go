@@ -25,6 +25,7 @@ type Sandbox struct {
 	tenant     Tenant
 	isolated   bool
 	chown      bool // programs run as nobody
+	dated      bool
 	scratch    []string
 	shown      []string
 	keep       map[string]bool // mount points inside scratch, and the folders above them
@@ -167,7 +168,7 @@ func (h *Host) withMounts(mounts map[string]string) ([]mount, error) {
 }
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {
-	c := &Sandbox{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
+	c := &Sandbox{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
 	plan, err := h.hostMounts(t)
 	if err != nil {

@@ -1,0 +1,84 @@
+package job
+
+import (
+	"hash/maphash"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// Sent files are judged by their dates, but on tmpfs a write through a memory map may change none.
+// There they are read too, and one that has changed is dated as a disk would have done.
+
+// A fileSum stands for a file's bytes. The zero one is of a file whose date is enough.
+type fileSum struct {
+	seed maphash.Seed
+	sum  uint64
+}
+
+func sumOf(work workdir, name string, seed maphash.Seed, buffer []byte) (fileSum, error) {
+	f, err := work.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a running program may have put a pipe there
+	if err != nil {
+		return fileSum{}, err
+	}
+	defer f.Close()
+	var h maphash.Hash
+	h.SetSeed(seed)
+	_, err = io.CopyBuffer(&h, struct{ io.Reader }{f}, buffer)
+	return fileSum{seed, h.Sum64()}, err
+}
+
+// eachUndated calls do for each file that looks untouched, if that is no proof in this sandbox.
+func (s sentFiles) eachUndated(box *sandbox.Sandbox, do func(work workdir, name string, f sentFile, buffer []byte) error) error {
+	if len(s) == 0 || box.DatesEveryWrite() {
+		return nil
+	}
+	work, err := openWork(box)
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	buffer := make([]byte, 64<<10)
+	for name, f := range s {
+		if f.Mode()&fs.ModeType != 0 {
+			continue
+		}
+		now, err := work.Lstat(name)
+		if err == nil && s.untouched(name, now) {
+			err = do(work, name, f, buffer)
+		} else if !machineFault(err) {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteSums follows the putting in of files.
+func (s sentFiles) noteSums(box *sandbox.Sandbox) error {
+	return s.eachUndated(box, func(work workdir, name string, f sentFile, buffer []byte) (err error) {
+		if f.sum == (fileSum{}) {
+			f.sum, err = sumOf(work, name, maphash.MakeSeed(), buffer)
+			s[name] = f
+		}
+		return err
+	})
+}
+
+// dateChanges comes before any use of untouched or pristine on files that a program has had.
+func (s sentFiles) dateChanges(box *sandbox.Sandbox) error {
+	return s.eachUndated(box, func(work workdir, name string, f sentFile, buffer []byte) error {
+		if f.sum != (fileSum{}) {
+			if now, err := sumOf(work, name, f.sum.seed, buffer); machineFault(err) || err == nil && now == f.sum {
+				return err
+			}
+		}
+		return work.Chtimes(name, time.Time{}, time.Now())
+	})
+}
