@@ -1,9 +1,10 @@
 package sandbox
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"io"
 	"os"
@@ -28,13 +29,20 @@ type built struct {
 
 // order is every later message. Run comes with two pipes and is answered with a Result.
 type order struct {
-	Run    *Command
+	Run    *launch
 	Dir    string
 	Signal syscall.Signal
 	Until  instant
 }
 
-// link carries length-prefixed JSON and open files between a pilot and a supervisor.
+// launch is the supervisor's part of a Command.
+type launch struct {
+	Args, Env []string
+	Memory    int64
+	Threads   int
+}
+
+// link carries length-prefixed messages and open files between a pilot and a supervisor. JSON would change paths that are not UTF-8.
 type link struct {
 	file *os.File
 	raw  syscall.RawConn
@@ -76,11 +84,12 @@ func retrying(wait func(func(uintptr) bool) error, call func(fd int) error) (err
 }
 
 func (l *link) send(message any, files ...*os.File) error {
-	body, err := json.Marshal(message)
+	var body bytes.Buffer
+	err := gob.NewEncoder(&body).Encode(message)
 	if err != nil {
 		return err
 	}
-	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(body.Len())), body.Bytes()...)
 	var rights []byte
 	if len(files) > 0 {
 		var fds []int
@@ -126,5 +135,5 @@ func (l *link) receive(message any) (fds []int, err error) {
 	if _, err := io.ReadFull(l.file, body); err != nil {
 		return nil, err
 	}
-	return fds, json.Unmarshal(body, message)
+	return fds, gob.NewDecoder(bytes.NewReader(body)).Decode(message)
 }

@@ -22,15 +22,15 @@ type Command struct {
 	// Threads, if not zero, is the most that its processes may have in all.
 	Threads int
 	// Disk is what it may write, which the caller must see to.
-	Disk int64 `json:"-"`
+	Disk int64
 
 	// Contained says that Args start a container runtime, which starts the program in another root.
-	Contained bool `json:"-"`
+	Contained bool
 	// Until, if set, is when all its processes are stopped, as by SIGSTOP.
-	Until time.Time `json:"-"`
+	Until time.Time
 	// Steering is read while the program runs.
-	Steering       <-chan Steer `json:"-"`
-	Stdout, Stderr io.Writer    `json:"-"`
+	Steering       <-chan Steer
+	Stdout, Stderr io.Writer
 }
 
 // Result says how a program ended.
@@ -82,7 +82,7 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	}
 	c.outlets.Store(&outlets)
 	if err == nil {
-		err = c.link.send(order{Run: &cmd, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
+		err = c.link.send(order{Run: &launch{cmd.Args, cmd.Env, cmd.Memory, cmd.Threads}, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
 	}
 	closeAll(writing)
 	var result Result

@@ -225,7 +225,7 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 const blinded = "kept its sandbox from measuring it"
 
 // inspect returns the memory that the program holds, and notes in result any limit that it has passed.
-func (k *supervisor) inspect(cmd *Command, result *Result) int64 {
+func (k *supervisor) inspect(cmd *launch, result *Result) int64 {
 	// A program of the same account can lower the supervisor's limit on open files.
 	if _, err := readFields(os.Getpid(), "status"); errors.Is(err, unix.EMFILE) {
 		result.Breach = blinded
