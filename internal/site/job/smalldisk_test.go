@@ -2,12 +2,15 @@ package job
 
 import (
 	"cmp"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"time"
+
+	"example.org/tess/internal/site/sandbox"
 )
 
 // onSmallDisk runs the test again in a process whose TMPDIR is a file system of 16 MiB, and reports whether this is that process.
@@ -50,4 +53,22 @@ func TestADiskThatFillsWhileThePilotDoesNotLookSpoilsARun(t *testing.T) {
 		must(t, cmp.Or(f.Close(), os.Remove(ballast)))
 	}).ends(machineAtFault, "disk is full")
 	m.run(shell("echo fine")).gives(map[string]string{"stdout": "fine\n"})
+}
+
+func TestADiskThatTheLastWriteFillsSpoilsARun(t *testing.T) {
+	if !onSmallDisk(t) {
+		return
+	}
+	boxes := newMachine(t).runner.cfg.Sandboxes
+	box, err := boxes.Acquire(sandbox.Tenant{User: "ada"})
+	must(t, err)
+	defer boxes.Release(box)
+	for range 5 { // a regular look may come in time for one
+		filled := box.WatchDisk()
+		_, err := box.Run(t.Context(), sandbox.Command{Args: []string{"/bin/sh", "-c", "exec /usr/bin/head -c 20000000 /dev/zero >out"}, Stdout: io.Discard, Stderr: io.Discard})
+		must(t, cmp.Or(err, box.Clear()))
+		if !filled() {
+			t.Error("the sandbox has not seen the disk full")
+		}
+	}
 }

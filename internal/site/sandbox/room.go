@@ -29,8 +29,9 @@ func roomAt(dir string) int64 {
 }
 
 // watchRoom is the supervisor's part. Until stop is called, it raises an alarm each time that the disk under dir fills.
+// stop takes a last look, since the program's last write may have filled it.
 func watchRoom(dir string) (stop func()) {
-	ctx, stop := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
 		for wasFull := false; ; {
 			select {
@@ -45,7 +46,12 @@ func watchRoom(dir string) (stop func()) {
 			wasFull = full
 		}
 	}()
-	return stop
+	return func() {
+		cancel()
+		if roomAt(dir) == 0 {
+			raise(diskAlarm)
+		}
+	}
 }
 
 // WatchDisk returns a function that reports whether, from now on, the supervisor has seen the disk fill while a program ran.
