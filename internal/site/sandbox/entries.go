@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -91,7 +92,7 @@ func attachEntry(source, target string, bind func() error) error {
 	}
 	for range mostTries {
 		if err := mountPoint(source, target); unreachable(err) {
-			return nil
+			return skipUnreachable(err)
 		} else if err != nil {
 			return err
 		}
@@ -122,9 +123,15 @@ func attachDisk(target string, bind func() error) error {
 // unlinked reports whether a file has no name left. It is still seen where it was bound, but no mount can be made of it or over it.
 func unlinked(info fs.FileInfo) bool { return info.Sys().(*syscall.Stat_t).Nlink == 0 }
 
+// copyEntry shows a file that is unlinked. In place of a socket, a device or a large file it puts one that refuses to be opened.
 func copyEntry(source, target string, info fs.FileInfo) error {
-	if !info.Mode().IsRegular() || info.Size() > mostCopied {
-		return errors.New("it is bound from a file that has been removed: bind it anew")
+	switch {
+	case info.IsDir():
+		return os.Mkdir(target, 0o755) // a removed folder is empty
+	case !info.Mode().IsRegular():
+		return cmp.Or(mountPoint(source, target), os.Chmod(target, 0))
+	case info.Size() > mostCopied:
+		return cmp.Or(mountPoint(source, target), os.Truncate(target, info.Size()), os.Chmod(target, 0))
 	}
 	text, err := os.ReadFile(source)
 	if err != nil && !unreachable(err) {

@@ -138,7 +138,7 @@ func systemMounts() []mount {
 
 // enterRoot builds the planned tree on the empty directory root and makes it
 // the calling process's whole file system.
-func enterRoot(root string, plan []mount) error {
+func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach from the host's mounts: %w", err)
 	}
@@ -156,7 +156,11 @@ func enterRoot(root string, plan []mount) error {
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == foreign })
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
-		if err := m.attach(root); err != nil {
+		err := m.attach(root)
+		if errors.Is(err, errClosed) {
+			err = who.checkClosed(root, filepath.Dir(m.Target))
+		}
+		if err != nil {
 			return fmt.Errorf("mount %s: %w", m.Target, err)
 		}
 	}
@@ -229,7 +233,7 @@ func (m mount) cover(root, target string) (err error) {
 		var info fs.FileInfo
 		switch info, err = os.Stat(target); {
 		case unreachable(err):
-			return nil
+			return skipUnreachable(err)
 		case err != nil:
 			return err
 		case !info.IsDir():

@@ -111,7 +111,7 @@ func (k *supervisor) prepare(l *link) error {
 		}
 	}
 	if k.Root != "" {
-		if err := enterRoot(k.Root, k.Plan); err != nil {
+		if err := enterRoot(k.Root, k.Plan, k.Who); err != nil {
 			return err
 		}
 		if k.Who.Stuck {
