@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 	"google.golang.org/protobuf/proto"
 
@@ -30,7 +29,9 @@ func (p *Pilot) inspect() error {
 	p.roster = enterRosters(p.dir, rosterPlaces()...)
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
-		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) }, Known: p.roster.others,
+		Crowd: crowd, Known: p.roster.others,
+		Others:  func() []string { near, _ := otherPilots(crowd, p.dir); return near },
+		Far:     func() []string { _, far := otherPilots(crowd, p.dir); return far },
 		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	})
 	if err != nil {
@@ -82,25 +83,6 @@ func (p *Pilot) inspect() error {
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
 	}
 	return nil
-}
-
-// otherPilots lists the folders of the pilots whose --dir is in crowd. One that has the default may be yet to make its own.
-func otherPilots(crowd, own string) (dirs []string) {
-	crowd, _ = filepath.EvalSymlinks(crowd)
-	entries, _ := os.ReadDir(crowd) // what the pilot cannot list, its jobs cannot either
-	disks, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return filepath.Dir(m.Mountpoint) != crowd, false })
-	for _, entry := range entries {
-		dir := filepath.Join(crowd, entry.Name())
-		if !entry.IsDir() || slices.ContainsFunc(disks, func(m *mountinfo.Info) bool { return m.Mountpoint == dir }) {
-			continue // another disk may hang, so a pilot on one is left to the rosters
-		}
-		if strings.HasPrefix(entry.Name(), "tess-pilot-") {
-			dirs = append(dirs, dir)
-		} else if work, err := filepath.EvalSymlinks(filepath.Join(dir, filepath.Base(own))); err == nil && entry.Name() != filepath.Base(filepath.Dir(own)) {
-			dirs = append(dirs, work)
-		}
-	}
-	return dirs
 }
 
 // toLend leaves some memory to the system and the pilot, and some of the free disk to the software that it keeps, and to others.

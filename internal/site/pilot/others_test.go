@@ -25,7 +25,8 @@ func foundBeside(t *testing.T, own string, dirs ...string) (found []string) {
 		t.Fatal(err)
 	}
 	own = filepath.Join(top, own)
-	for _, dir := range otherPilots(filepath.Dir(filepath.Dir(own)), own) {
+	near, _ := otherPilots(filepath.Dir(filepath.Dir(own)), own)
+	for _, dir := range near {
 		found = append(found, dir[len(top)+1:])
 	}
 	return found
@@ -119,5 +120,20 @@ func TestPilotsFindEachOtherWhileOnePlaceWorks(t *testing.T) {
 	defer again.leave()
 	if maps.Equal(before, a.others()) {
 		t.Error("a pilot that starts again passes for the one before")
+	}
+}
+
+func TestAPilotFindsThoseBesideItThroughLinks(t *testing.T) {
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	err = errors.Join(err, os.MkdirAll(top+"/pool/a/tess-work", 0o700), os.MkdirAll(top+"/far/tess-work", 0o700))
+	for name, to := range map[string]string{"b": "../far", "disk": "/proc/sys", "loop": "loop", "nowhere": "../gone", "self": top + "/pool/a"} {
+		err = errors.Join(err, os.Symlink(to, top+"/pool/"+name))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	near, far := otherPilots(top+"/pool", top+"/pool/a/tess-work")
+	if !slices.Equal(near, []string{top + "/far/tess-work"}) || !slices.Equal(far, []string{"/proc/sys/tess-work"}) {
+		t.Errorf("it hides %q, and without a look %q", near, far)
 	}
 }

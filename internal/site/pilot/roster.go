@@ -8,9 +8,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -90,9 +93,15 @@ func (r *roster) entries() map[string]string {
 	return all
 }
 
-// prune removes the links to folders that have gone.
+// prune removes the links to folders that have gone. It does not look on another FUSE disk, which could keep this process from ever ending.
 func (r *roster) prune() {
+	disks, _ := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) {
+		return !strings.HasPrefix(m.FSType, "fuse") || under(r.work, m.Mountpoint), false
+	})
 	for link, work := range r.entries() {
+		if slices.ContainsFunc(disks, func(m *mountinfo.Info) bool { return under(work, m.Mountpoint) }) {
+			continue
+		}
 		if _, err := os.Lstat(work); errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(link) // another pilot may have done it
 		}

@@ -36,6 +36,7 @@ type Sandbox struct {
 	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
 	contained  atomic.Bool                     // likewise; see Command
+	mayStick   bool                            // its supervisor looks at a disk that may hang; see coverPilots
 	ready      bool
 	broken     bool
 	dirty      bool
@@ -242,6 +243,7 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	if err != nil {
 		return errors.Join(err, theirs.Close())
 	}
+	c.mayStick = slices.ContainsFunc(plan, func(m mount) bool { return m.Kind == foreign && m.Apart })
 	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs, raise}
 	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
 	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
@@ -305,7 +307,9 @@ func (c *Sandbox) destroy() {
 	if c.link != nil {
 		c.link.close()
 	}
-	if c.supervisor != nil {
+	if c.supervisor != nil && c.mayStick {
+		awaitOrLeave(c.supervisor)
+	} else if c.supervisor != nil {
 		if end, err := c.supervisor.Wait(); !c.isolated && (c.broken || err != nil || !end.Success()) {
 			killStrays(c.dir)
 		}

@@ -2,11 +2,13 @@ package sandbox
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -108,6 +110,65 @@ func TestAPilotThatStartsAgainIsHiddenAgain(t *testing.T) {
 	put(t, data+"/far/work/job", "secret")
 	run = "second"
 	if got := shell(t, acquire(t, h, "ada"), "cat "+data+"/far/work/job"); got != "" {
+		t.Errorf("a job reads %q", got)
+	}
+}
+
+// takeRequests plays a FUSE server that starts, and then takes each request and answers none. No signal ends the wait for that.
+func takeRequests(fd int) {
+	const start = 26
+	request, order := make([]byte, 1<<21), binary.NativeEndian
+	for {
+		ready := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+		if _, err := unix.Poll(ready, -1); errors.Is(err, unix.EINTR) {
+			continue
+		}
+		if _, err := unix.Read(fd, request); errors.Is(err, unix.EINTR) {
+			continue
+		} else if err != nil {
+			return
+		}
+		if order.Uint32(request[4:]) == start {
+			reply := make([]byte, 80)
+			copy(reply[8:16], request[8:])
+			for at, value := range map[int]uint32{0: 80, 16: 7, 20: 31, 28: 1 << 18, 36: 4096} { // length, version, parallel lookups, write size
+				order.PutUint32(reply[at:], value)
+			}
+			_, _ = unix.Write(fd, reply)
+		}
+	}
+}
+
+func TestASandboxEndsThoughADiskNeverAnswers(t *testing.T) {
+	if !inOwnNamespaces(t) {
+		return
+	}
+	data := t.TempDir()
+	go takeRequests(int(mountSilent(t, data+"/disk").Fd()))
+	defer unix.Unmount(data+"/disk", unix.MNT_FORCE|unix.MNT_DETACH) //nolint:errcheck // it frees all who wait
+	h := newHost(t, Config{Mounts: []string{data}, Known: listing(data + "/disk/work")})
+	closed := make(chan struct{})
+	go func() { h.Close(); close(closed) }()
+	select {
+	case <-closed:
+	case <-time.After(time.Minute):
+		t.Error("the pilot waits for the disk")
+	}
+}
+
+func TestAPilotThatStartsOnADiskBesideIsHiddenFromTheNextJob(t *testing.T) {
+	if !inOwnNamespaces(t) {
+		return
+	}
+	pool := t.TempDir()
+	must(t, errors.Join(MkdirAll(pool+"/b"), mountEmpty(pool+"/b", 0o755)))
+	defer unix.Unmount(pool+"/b", unix.MNT_DETACH) //nolint:errcheck // the namespace ends with the test
+	put(t, pool+"/b/notes", "notes")
+	h := newHost(t, Config{
+		Dir: pool + "/a", Mounts: []string{pool}, Crowd: pool, Others: func() []string { return nil }, Far: func() []string { return []string{pool + "/b/work"} },
+	})
+	put(t, pool+"/b/work/job", "secret")
+	if got := shell(t, acquire(t, h, "ada"), "cd "+pool+"; cat b/work/job b/notes"); got != "notes" {
 		t.Errorf("a job reads %q", got)
 	}
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,20 @@ import (
 
 // Another pilot's folder may lie on a disk that is dead or hung, and that this pilot's jobs never touch.
 // So the pilot does not look at it, and the supervisor covers it from a goroutine of its own.
+
+// knownPilots is Config.Known, with Config.Far if plan shows the crowd.
+func (s *secrets) knownPilots(plan []mount) map[string]string {
+	known := map[string]string{}
+	if s.far != nil && len(s.crowd) > 1 && len(targets(plan, s.crowd)) > 0 {
+		for _, dir := range s.far() {
+			known[dir] = rand.Text() // a pilot may have started there since the last plan
+		}
+	}
+	if s.known != nil {
+		maps.Copy(known, s.known())
+	}
+	return known
+}
 
 // withPilots adds to a plan the known pilots' folders that it shows.
 func withPilots(plan []mount, known map[string]string, mounts mountTable) []mount {
@@ -56,6 +71,17 @@ func coverPilots(folders []mount) error {
 		}
 	}
 	return nil
+}
+
+// awaitOrLeave waits briefly for the end of a supervisor that runs no program. One whose request a FUSE server
+// has taken cannot end until that answers, and is reaped then.
+func awaitOrLeave(supervisor *os.Process) {
+	ended := make(chan struct{})
+	go func() {
+		_, _ = supervisor.Wait() // with namespaces, how it ended changes nothing
+		close(ended)
+	}()
+	closedWithin(ended, new(20), 100*time.Millisecond)
 }
 
 // closedWithin waits for done, and takes each wait from left.

@@ -23,6 +23,7 @@ type secrets struct {
 	named  []string // left out
 	crowd  string   // see Config
 	others func() []string
+	far    func() []string
 	known  func() map[string]string
 
 	mu     sync.Mutex
@@ -36,7 +37,7 @@ const gridSettings = settings + "/tess"
 
 // newSecrets refuses a mount that is itself a secret. dir holds the sandboxes.
 func newSecrets(cfg Config, dir string, who identity, plan []mount) (*secrets, error) {
-	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, gridSettings), others: cfg.Others, known: cfg.Known, places: map[string]bool{}, kept: map[string]bool{}}
+	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, gridSettings), others: cfg.Others, far: cfg.Far, known: cfg.Known, places: map[string]bool{}, kept: map[string]bool{}}
 	for _, path := range cfg.Hide {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -175,6 +176,7 @@ func targets(plan []mount, path string) (all []string) {
 
 // hide takes the secrets, as they lie now, out of a plan.
 func (s *secrets) hide(plan []mount) ([]mount, error) {
+	known := s.knownPilots(plan)
 	for _, path := range s.fixed {
 		if at, err := resolve(path); err == nil {
 			plan = s.cover(plan, at)
@@ -206,10 +208,7 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 			}
 		}
 	}
-	if s.known != nil {
-		plan = withPilots(plan, s.known(), mounts)
-	}
-	return plan, nil
+	return withPilots(plan, known, mounts), nil
 }
 
 // without leaves its gaps out of the folder dir, which is shown at target, if it may be rebuilt.
