@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // failure ends an attempt with an outcome of its own. Any other error costs the
@@ -75,7 +76,7 @@ func Explain(report *api.Report, err error) {
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
 	case grids:
 		report.LostParts, _ = errors.AsType[lostParts](err)
-	case diskFault(err) || errors.Is(err, errNoRepository):
+	case diskFault(err) || errors.Is(err, errNoRepository) || sandbox.HostAtFault(err):
 		report.Fault = api.Fault_FAULT_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED

@@ -17,6 +17,9 @@ import (
 
 var errSignalled = errors.New("the job's processes got a signal from outside")
 
+// folderLook is how often a run learns that a folder has been replaced under it, so that it need not go on for nothing.
+const folderLook = 10 * time.Second
+
 // record is what may speak against one run. Nothing in it is ever cleared.
 type record struct {
 	a        *Attempt
@@ -29,9 +32,9 @@ func (a *Attempt) startRecord(ctx context.Context) record {
 	return record{a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
 }
 
-// spoilt returns why the run cannot be trusted, as far as that is known without a look.
+// spoilt returns why the run cannot be trusted, as far as that is known at little cost.
 func (r record) spoilt() error {
-	if err := r.a.inputs.failure(); err != nil || !r.diskFull() {
+	if err := cmp.Or(r.a.inputs.failure(), r.a.box.Outdated(folderLook)); err != nil || !r.diskFull() {
 		return err
 	}
 	r.a.nextDiskCheck = time.Time{}
@@ -43,7 +46,7 @@ func (r record) check(spared bool) error {
 	r.a.runner.disk.look(r.a.box, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
-	if err := cmp.Or(r.a.checkFiles(work), r.spoilt()); err != nil {
+	if err := cmp.Or(r.a.checkFiles(work), r.a.box.Outdated(0), r.spoilt()); err != nil {
 		return err
 	}
 	if r.a.signalSpoils(spared)() {

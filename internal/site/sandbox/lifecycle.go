@@ -30,6 +30,7 @@ type Sandbox struct {
 	shown      []string
 	keep       map[string]bool // mount points inside scratch, and the folders above them
 	host       []mount         // what it shows of the host's files
+	bound      boundFolders
 	cgroup     cgroup
 	supervisor *os.Process
 	link       *link
@@ -173,7 +174,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 	c.chown = c.isolated && h.who.Demote
 	plan, err := h.hostMounts(t)
 	if err != nil {
-		return nil, err
+		return nil, hostFault{err}
 	}
 	c.host = slices.Clone(plan)
 	if len(t.Software) > 0 && !c.isolated {
@@ -196,12 +197,15 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 		plan = append(plan, mount{Source: t.Image, Target: imageRoot})
 	}
 	plan, err = c.makeDirs(plan)
+	if err == nil && c.isolated {
+		c.bound.watch(plan, c.dir)
+	}
 	if err == nil {
 		err = c.startSupervisor(h, plan)
 	}
 	if err != nil {
 		c.destroy()
-		return nil, err
+		return nil, hostFault{err}
 	}
 	return c, nil
 }
@@ -266,6 +270,9 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 func (c *Sandbox) Ready() error {
 	if err := c.awaitSupervisor(); err != nil {
 		c.broken = true
+		if len(c.tenant.Software) == 0 { // or it may come of where that is shown
+			err = hostFault{err}
+		}
 		return fmt.Errorf("the sandbox failed: %w", err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -31,15 +32,25 @@ func (t Tenant) equal(o Tenant) bool {
 	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts)
 }
 
+// A hostFault is an error that any job would have met.
+type hostFault struct{ error }
+
+func (f hostFault) Unwrap() error { return f.error }
+
+// HostAtFault reports whether err says that the machine builds no sandbox, for a reason that is not the job's.
+func HostAtFault(err error) bool { return errors.As(err, new(hostFault)) }
+
 // Acquire returns an empty sandbox, which the caller must Release.
 func (h *Host) Acquire(t Tenant) (*Sandbox, error) {
 	host, err := h.hostMounts(t)
 	if err != nil {
-		return nil, fmt.Errorf("build a sandbox: %w", err)
+		return nil, fmt.Errorf("build a sandbox: %w", hostFault{err})
 	}
 	c := h.take(t, host)
-	if c != nil {
+	if c != nil && c.Outdated(0) == nil {
 		return c, nil
+	} else if c != nil {
+		h.background.Go(c.destroy)
 	}
 	c, err = h.build(t)
 	if err != nil {
