@@ -10,4 +10,4 @@
 
 **Test.** `split.TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot`.
 
-**Cost.** None.
+**Cost.** A formula in a TeX command's braces, as in `#bf{mass+1}`, is taken for text.

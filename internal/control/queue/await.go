@@ -52,7 +52,7 @@ func (q *Queue) awaitingTasks() []uint64 {
 	return slices.Sorted(maps.Keys(all))
 }
 
-// RoomToStart returns the limits under which an unplanned task may start with so many jobs, or why it may not.
+// RoomToStart is Room for an unplanned task that starts, or for a retry.
 // Jobs that await other tasks do not count, since they may be waiting for this one.
 func (q *Queue) RoomToStart(user string, jobs uint32, s *api.Settings) (all, perUser uint64, err error) {
 	q.mu.Lock()

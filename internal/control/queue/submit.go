@@ -129,12 +129,13 @@ func notFound(task uint64) error {
 	return record.Refuse(record.ErrNotFound, "there is no task %d: see `tess status`", task)
 }
 
-// CheckRoom says whether a submission of so many jobs would be refused now, so that the leader can shed load
+// Room returns the limits on a submission of so many jobs, and why it would be refused now, so that the leader can shed load
 // without using the log.
-func (q *Queue) CheckRoom(user string, jobs uint32, s *api.Settings) error {
+func (q *Queue) Room(user string, jobs uint32, s *api.Settings) (all, perUser uint64, err error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.checkRoom(&Info{User: user, Total: jobs}, s.GetMaxQueued(), s.GetMaxQueuedPerUser())
+	all, perUser = s.GetMaxQueued(), s.GetMaxQueuedPerUser()
+	return all, perUser, q.checkRoom(&Info{User: user, Total: jobs}, all, perUser)
 }
 
 // Unended counts the jobs that have not ended.

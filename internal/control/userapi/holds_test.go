@@ -71,3 +71,15 @@ func TestAChainStartsThoughItsFollowersFillTheQueue(t *testing.T) {
 	g.Run("release", first)
 	g.Run("wait", third, "--timeout", "45s")
 }
+
+func TestARetryIsTakenThoughItsFollowersFillTheQueue(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(s *api.Settings) { s.MaxQueued, s.MaxQueuedPerUser = 8, 8 })
+	first := g.Run("submit", "--", "sh", "-c", `[ "$TESS_CORES" = 2 ]`)
+	if _, _, code := g.Try("wait", first); code != 1 {
+		t.Fatalf("the wait for the failing task exited %d", code)
+	}
+	second := g.Run("submit", "--after", first, "--count", "8", "--", "true")
+	g.Run("retry", first, "--cores", "2")
+	g.Run("wait", second, "--timeout", "45s")
+}

@@ -205,7 +205,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 	}
 	defer unlock()
 	var warnings []string
-	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
 		status, err := readOriginal(ctx, r, req.GetTask())
 		if err != nil {
 			return err

@@ -190,7 +190,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)
 		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()
 		resp.Warnings = leftOutWarnings(ctx, r, t.inherited)
-		if err := svc.Queue.CheckRoom(info.GetUser(), resp.GetJobs(), svc.settings()); err != nil {
+		if _, _, err := svc.Queue.Room(info.GetUser(), resp.GetJobs(), svc.settings()); err != nil {
 			resp.Warnings = append(resp.Warnings, "it would be refused now: "+err.Error())
 		}
 		resp.First, err = describeFirst(r, info, first, outputs)

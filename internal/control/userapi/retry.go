@@ -33,7 +33,7 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 	}
 	defer unlock()
 	var warnings []string
-	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.RoomToStart, func(r pebble.Reader, t *draft) error {
 		named, err := queue.Read(r, req.GetTask())
 		if err != nil {
 			return err

@@ -75,7 +75,7 @@ type draft struct {
 	steps     uint64 // counted only if a share of them may fail
 	partial   bool   // some outputs of its sources have been removed
 
-	maxQueued, maxQueuedPerUser uint64 // the limits on its start
+	maxQueued, maxQueuedPerUser uint64 // the limits under which it is logged, or starts
 }
 
 func (t *draft) close() {
@@ -124,8 +124,11 @@ func (t *draft) add(plan *queue.Plan) error {
 	return t.pager.Add(plan)
 }
 
+// A room returns the limits under which a user may add so many jobs, or why there is no room for them.
+type room func(user string, jobs uint32, s *api.Settings) (all, perUser uint64, err error)
+
 // submit is the path of every new task. plan fills in the draft from a snapshot, unless the key already has a task.
-func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
+func (svc *Service) submit(ctx context.Context, key string, digest []byte, room room, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
 	if len(key) > maxKey {
 		return queue.Result{}, invalid("a key may have at most %d bytes", maxKey)
 	}
@@ -142,7 +145,8 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan 
 			return earlier, cmp.Or(err, earlier.Err)
 		}
 		// Under overload a refusal costs neither planning nor the log.
-		if err := cmp.Or(svc.Queue.CheckRoom(caller.GetName(), 1, settings), svc.checkDisk()); err != nil {
+		_, _, err = room(caller.GetName(), 1, settings)
+		if err := cmp.Or(err, svc.checkDisk()); err != nil {
 			return earlier, err
 		}
 		t.r = r
@@ -161,20 +165,21 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan 
 			}
 			t.inherited, t.info.SourceRemovals = nil, nil
 		}
-		return earlier, svc.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal()-t.info.GetTakesOver(), settings)
+		t.maxQueued, t.maxQueuedPerUser, err = room(t.info.GetUser(), t.info.GetTotal()-t.info.GetTakesOver(), settings)
+		return earlier, err
 	})
 	if err != nil || earlier.Repeat {
 		return earlier, err
 	}
-	return svc.logDraft(ctx, t, settings)
+	return svc.logDraft(ctx, t)
 }
 
 // logDraft proposes a draft in chunks, of which the last seals it.
-func (svc *Service) logDraft(ctx context.Context, t *draft, settings *api.Settings) (result queue.Result, err error) {
+func (svc *Service) logDraft(ctx context.Context, t *draft) (result queue.Result, err error) {
 	var id uint64
 	sealed := false
 	for pages := t.pager.Take(); err == nil && !sealed && !result.Repeat; {
-		c := &queue.Submit{Draft: id, MaxQueued: settings.GetMaxQueued(), MaxQueuedPerUser: settings.GetMaxQueuedPerUser()}
+		c := &queue.Submit{Draft: id, MaxQueued: t.maxQueued, MaxQueuedPerUser: t.maxQueuedPerUser}
 		if id == 0 {
 			c.Info = t.info
 		}
@@ -215,7 +220,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	}
 	risk := &risk{spec: frozen}
 	var warnings []string
-	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
 		t.info.Spec = frozen
 		for _, job := range spec.GetJobs() {
 			if err := svc.checkSites(job.GetNeeds()); err != nil {
