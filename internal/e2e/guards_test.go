@@ -52,6 +52,7 @@ func guards(t *testing.T) map[string]guard {
 		"POST /v1/members":              {"r0-cache-0", auth.Data, "cache"},
 		"POST /v1/pace":                 {"r0-cache-0", auth.Data, "cache"},
 		"GET /v1/checkpoints/1/0":       {"r0-cache-0", auth.Data, "capability"},
+		"POST /v1/checkpoints/1/0":      {"r0-cache-0", auth.Data, "capability"},
 		"DELETE /v1/checkpoints/1/0":    {"r0-cache-0", auth.Data, "capability"},
 		"GET /v1/checkpoints/1/0/1/1/0": {"r0-cache-0", auth.Data, "capability"},
 		"PUT /v1/parts/1/0/0/1/0":       {"r0-cache-0", auth.Data, "capability"},

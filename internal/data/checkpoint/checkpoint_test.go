@@ -26,11 +26,19 @@ const limit = 1 << 20
 type testCache struct {
 	*node.Node
 	reserved atomic.Int64
+	full     atomic.Bool
 	stop     func()
 }
 
-func (c *testCache) Reserve(bytes int64) error { c.reserved.Add(bytes); return nil }
-func (c *testCache) Release(bytes int64)       { c.reserved.Add(-bytes) }
+func (c *testCache) Reserve(bytes int64) error {
+	if c.full.Load() {
+		return errors.New("the cache is full")
+	}
+	c.reserved.Add(bytes)
+	return nil
+}
+
+func (c *testCache) Release(bytes int64) { c.reserved.Add(-bytes) }
 
 func (c *testCache) path(id *api.AttemptID, serial uint64, p *parcel.Parcel) string {
 	return (&saveDir{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job, id.Piece}, Version{id.Attempt, serial, p.Hash})
@@ -105,18 +113,31 @@ func (r *region) save(id *api.AttemptID, serial uint64, on ...*testCache) {
 	}
 }
 
+// answered repeats a call for as long as it fails by a server's silence, which a second's starvation can cause.
+func (r *region) answered(call func() error) (err error) {
+	r.t.Helper()
+	waittest.Until(r.t, "an answer", func() bool {
+		err = call()
+		return !errors.Is(err, liveness.ErrSilent)
+	})
+	return err
+}
+
+// saveOnACache is Save by a pilot that knows no store, and so never takes a starved cache's save straight to one.
+func (r *region) saveOnACache(id *api.AttemptID, serial uint64) {
+	r.t.Helper()
+	p, d := state(id, serial).Parcel(r.t), &api.Directory{Layout: r.Directory().GetLayout(), Nodes: r.all()}
+	pilot := NewClient(r.client.caches, r.client.stores, "r0", func() *api.Directory { return d })
+	r.check(r.answered(func() error { return pilot.Save(r.t.Context(), r.capability(id), id, serial, p) }))
+}
+
 // plant puts a checkpoint on just the given caches, for tests of loading. Save is a single try, which a starved cache can fail by a second's silence.
 func (r *region) plant(id *api.AttemptID, serial uint64, on ...*testCache) {
 	r.t.Helper()
 	p := state(id, serial).Parcel(r.t)
 	for _, c := range on {
 		req := liveness.Request{Address: c.Address, Path: Version{id.Attempt, serial, p.Hash}.path(id) + "?", Token: r.capability(id)}
-		err := liveness.ErrSilent
-		waittest.Until(r.t, "an answer from "+c.Name, func() bool {
-			err = r.client.send(r.t.Context(), r.client.caches, req, p)
-			return !errors.Is(err, liveness.ErrSilent)
-		})
-		r.check(err)
+		r.check(r.answered(func() error { return r.client.send(r.t.Context(), r.client.caches, req, p) }))
 	}
 }
 

@@ -22,7 +22,7 @@ func (r *region) all() []*api.Node { return r.Directory().Servers(api.Role_ROLE_
 func (r *region) finishPiece() (mustLoad func()) {
 	id, merge := piece(4, 1), piece(9, 1)
 	p := state(id, 7).Parcel(r.t)
-	r.check(r.client.PutPart(r.t.Context(), r.capability(id), id, "r0", r.all(), p))
+	r.check(r.answered(func() error { return r.client.PutPart(r.t.Context(), r.capability(id), id, "r0", r.all(), p) }))
 	return func() {
 		r.t.Helper()
 		dir := r.t.TempDir()
@@ -73,7 +73,7 @@ func TestASaveIsFoundHoweverManyCachesAreAdded(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
 	for job := range uint32(8) {
-		r.save(attempt(job, 1), 1)
+		r.saveOnACache(attempt(job, 1), 1)
 	}
 	r.caches["cache-0"].stop()
 	for i := range 7 {
@@ -88,7 +88,7 @@ func TestASaveIsFoundHoweverManyCachesAreAdded(t *testing.T) {
 func TestProgressOutlivesTheRetirementOfItsCacheAndThenOfItsStore(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
-	r.save(attempt(0, 1), 1)
+	r.saveOnACache(attempt(0, 1), 1)
 	loadPart := r.finishPiece()
 	r.age(r.caches["cache-0"], 0) // so that it sends no spare copy
 	first := r.startStore("first", 1000*limit)
@@ -122,9 +122,9 @@ func TestProgressOutlastsAHold(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
 	c := r.keeper(0, 0)
-	r.save(attempt(1, 1), 1)
+	r.saveOnACache(attempt(1, 1), 1)
 	stale := c.files()[0]
-	r.save(attempt(0, 1), 1)
+	r.saveOnACache(attempt(0, 1), 1)
 	loadPart := r.finishPiece()
 	r.age(c, time.Duration(r.Directory().GetLayout().GetSettings().GetMaxWaitS()/r.Directory().Lease().Seconds()))
 	c.stop()
@@ -142,7 +142,7 @@ func TestAWaitingJobsSaveGivesWayOnlyOnceAStoreHasIt(t *testing.T) {
 	saves := func(job uint32) bool {
 		id := attempt(job, 1)
 		p := state(id, 1).Parcel(t)
-		return r.client.Save(t.Context(), r.capability(id), id, 1, p) == nil && c.has(id, 1, p)
+		return r.answered(func() error { return r.client.Save(t.Context(), r.capability(id), id, 1, p) }) == nil && c.has(id, 1, p)
 	}
 	var waiting uint32
 	for saves(waiting) {
@@ -162,7 +162,7 @@ func TestAWaitingJobsSaveGivesWayOnlyOnceAStoreHasIt(t *testing.T) {
 func TestASaveThatNoCacheTakesGoesToTheStoresUntilItsJobEnds(t *testing.T) {
 	t.Parallel()
 	r, id, next := newRegion(t, 1), attempt(0, 1), attempt(0, 2)
-	r.save(id, 1)
+	r.saveOnACache(id, 1)
 	store := r.startStore("store", 1000*limit)
 	large, dir := parceltest.Files{"state": parceltest.Noise("large", limit)}, t.TempDir()
 	r.check(r.client.Save(t.Context(), r.capability(id), id, 2, large.Parcel(t)))
@@ -179,7 +179,7 @@ func TestASaveThatNoCacheTakesGoesToTheStoresUntilItsJobEnds(t *testing.T) {
 func TestARefusalDoesNotSayThatThereIsNoSave(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
-	r.save(attempt(0, 1), 1)
+	r.saveOnACache(attempt(0, 1), 1)
 	link := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
 	t.Cleanup(link.CloseIdleConnections)
 	var asked atomic.Int64
@@ -196,7 +196,7 @@ func TestARefusalDoesNotSayThatThereIsNoSave(t *testing.T) {
 func TestCachesThatAreAwayAreWaitedForAsLongAsTheWorkTook(t *testing.T) {
 	t.Parallel()
 	r, id := newRegion(t, 1), attempt(0, 2)
-	r.save(attempt(0, 1), 1)
+	r.saveOnACache(attempt(0, 1), 1)
 	pilot, network := r.troubled()
 	loadPart := pilot.finishPiece()
 	network.troubles.Store(r.keeper(0, 0).Address, down)

@@ -38,8 +38,8 @@ func TestAJobOutlivesItsRegionsDisks(t *testing.T) {
 	r.startStore("dead", 1000*limit).stop()
 	store := r.startStore("sound", 1000*limit)
 	for job := range uint32(3) {
-		r.save(attempt(job, 1), 1)
-		r.save(attempt(job, 1), 2)
+		r.saveOnACache(attempt(job, 1), 1)
+		r.saveOnACache(attempt(job, 1), 2)
 	}
 	for job := range uint32(3) {
 		r.awaitCopy(store, attempt(job, 1), 2)
@@ -64,10 +64,19 @@ func TestAJobOutlivesItsRegion(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
 	store := r.startStore("store", 1000*limit)
-	r.save(attempt(0, 1), 1)
+	r.saveOnACache(attempt(0, 1), 1)
 	r.awaitCopy(store, attempt(0, 1), 1)
 	r.keeper(0, 0).stop()
 	r.mustResume(0, []uint32{1}, 1, 1)
+}
+
+func TestASaveLeavesTheRegionThoughItsBestCacheRefusesIt(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 2)
+	store, id := r.startStore("store", 1000*limit), attempt(0, 1)
+	r.keeper(0, 0).full.Store(true)
+	r.saveOnACache(id, 1)
+	r.awaitCopy(store, id, 1)
 }
 
 func TestADamagedSaveSpoilsNoOtherOfItsBatch(t *testing.T) {

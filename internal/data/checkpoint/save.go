@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -31,6 +32,7 @@ type delivery struct {
 // It succeeds with one copy if no other server takes one in time, or if ctx ends first. A copy that
 // is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
+	var holder atomic.Value // the address of a server that has it
 	saveTo := func(via *liveness.Client, servers []*api.Node) (stored bool, failed []*delivery) {
 		return c.replicate(ctx, via, servers, copies, func(ctx context.Context, address string, first bool) error {
 			req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
@@ -40,10 +42,18 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 			if via == c.stores {
 				c.noteStray(id, server{via, address})
 			}
-			return c.send(ctx, via, req, p)
+			err := c.send(ctx, via, req, p)
+			if err == nil {
+				holder.Store(address)
+			}
+			return err
 		})
 	}
 	stored, failed := saveTo(c.caches, c.targets(id))
+	if stored && slices.ContainsFunc(failed, func(d *delivery) bool { return d.first }) {
+		// The best cache may refuse every save, as a full one does. If this fails too, the next save asks again.
+		_, _ = c.caches.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: holder.Load().(string), Path: jobPath(id), Token: capability}, c.patience())
+	}
 	if !stored && ctx.Err() == nil {
 		var more []*delivery
 		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), c.directory().Servers(api.Role_ROLE_STORE, "")))

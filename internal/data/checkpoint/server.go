@@ -59,6 +59,7 @@ func newService(n *node.Node, role api.Role, dir string, limit int64, room Room,
 	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
+	s.handle("POST "+jobRoute, s.standIn)
 	s.handle("DELETE "+jobRoute, s.discard)
 	s.handle("POST "+versionRoute, s.compare)
 	s.handle("PUT "+versionRoute, s.save)
@@ -170,6 +171,9 @@ func (s *service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) 
 	}
 	_ = json.NewEncoder(w).Encode(versions) // fails only if the caller has gone
 }
+
+// standIn has this cache send the job's save out of the region, since the one that was to do so did not take it.
+func (s *service) standIn(_ http.ResponseWriter, _ *http.Request, j job, _ uint32) { s.offsite(j) }
 
 func (s *service) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt uint32) {
 	for _, v := range s.loadsOf {
