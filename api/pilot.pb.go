@@ -1048,6 +1048,7 @@ type Piece struct {
 	Parts           []*Part                `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`                                                                             // of a merge: all of them, in step order
 	PartsCapability string                 `protobuf:"bytes,8,opt,name=parts_capability,json=partsCapability,proto3" json:"parts_capability,omitempty"`                                  // a store token that reads the parts that are in the stores
 	SpentS          float64                `protobuf:"fixed64,9,opt,name=spent_s,json=spentS,proto3" json:"spent_s,omitempty"`                                                           // run time of the job's other finished pieces, which counts toward its limit
+	ToStores        bool                   `protobuf:"varint,10,opt,name=to_stores,json=toStores,proto3" json:"to_stores,omitempty"`                                                     // a merge could not get parts from caches, so this one goes to the stores
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1143,6 +1144,13 @@ func (x *Piece) GetSpentS() float64 {
 		return x.SpentS
 	}
 	return 0
+}
+
+func (x *Piece) GetToStores() bool {
+	if x != nil {
+		return x.ToStores
+	}
+	return false
 }
 
 type Nodes struct {
@@ -2420,7 +2428,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x13\n" +
 	"\x05ran_s\x18\b \x01(\x01R\x04ranS\x12\x19\n" +
-	"\bwaited_s\x18\t \x01(\x01R\awaitedS\"\xff\x02\n" +
+	"\bwaited_s\x18\t \x01(\x01R\awaitedS\"\x9c\x03\n" +
 	"\x05Piece\x12\x19\n" +
 	"\bend_step\x18\x01 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x1f\n" +
@@ -2431,7 +2439,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06caches\x18\x06 \x03(\v2\x1a.tess.v1.Piece.CachesEntryR\x06caches\x12#\n" +
 	"\x05parts\x18\a \x03(\v2\r.tess.v1.PartR\x05parts\x12)\n" +
 	"\x10parts_capability\x18\b \x01(\tR\x0fpartsCapability\x12\x17\n" +
-	"\aspent_s\x18\t \x01(\x01R\x06spentS\x1aI\n" +
+	"\aspent_s\x18\t \x01(\x01R\x06spentS\x12\x1b\n" +
+	"\tto_stores\x18\n" +
+	" \x01(\bR\btoStores\x1aI\n" +
 	"\vCachesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12$\n" +
 	"\x05value\x18\x02 \x01(\v2\x0e.tess.v1.NodesR\x05value:\x028\x01\",\n" +

@@ -91,6 +91,7 @@ func (b *Builder) piece(p *queue.Piece) *api.Piece {
 	piece := &api.Piece{
 		EndStep: p.End, Steps: uint32(job.Steps.Count()), FirstInput: uint32(p.From),
 		Home: job.History.GetHome(), Caches: map[string]*api.Nodes{}, SpentS: job.Spent(),
+		ToStores: p.Remade(), // the next merge may be cut off from the same caches
 	}
 	if p.From < p.To {
 		first, _ := job.Steps.Reading(p.From)

@@ -27,6 +27,12 @@ func (p *Piece) Whole() bool { return p.First == 0 && p.End == p.Job.stepCount()
 // Merges reports whether it joins the other pieces' parts.
 func (p *Piece) Merges() bool { return p.First == p.End && !p.Whole() }
 
+// Remade reports whether it is run again because a merge could not get its part, since nothing else makes steps follow a merge.
+func (p *Piece) Remade() bool {
+	h := p.Job.History
+	return len(h.GetPieces()) > 0 && !p.Merges() && h.Pieces[h.merge()].GetCounts().GetLastAttempt() > 0
+}
+
 func (j *Job) stepCount() uint32 { return uint32(j.Steps.Count()) }
 
 // Piece returns the steps from first up to end, or to the end of the piece that holds first if that comes sooner.

@@ -23,7 +23,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	succeeded := didItsWork(report)
 	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
 	defer cancel(nil)
-	if report.GetPart() != nil && p.cachePart(ctx, b, report.GetPart(), result) {
+	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result) {
 		return
 	}
 	hold := p.leastHold()

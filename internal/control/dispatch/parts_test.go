@@ -1,0 +1,41 @@
+package dispatch_test
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+func (p *pilot) tell(report *api.Report) {
+	p.g.t.Helper()
+	p.until("the report is settled", &api.SyncRequest{Reports: []*api.Report{report}}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+}
+
+// finishTwoPieces runs a job up to its merge.
+func (p *pilot) finishTwoPieces() {
+	g := p.g
+	g.depose()
+	id := &api.AttemptID{Task: g.submitProgram(&api.Program{Command: []string{"true"}, Slices: 2}, "ada", 1), Attempt: 1}
+	cut := []*queue.Op{{Bind: &queue.Run{Attempt: &api.Attempt{Id: id, Region: "r0", EndStep: 1, Steps: 2}}}, {Undo: id}}
+	g.command(&queue.Command{Kind: &queue.Command_Batch{Batch: &queue.Batch{Ops: cut}}})
+	g.elect()
+	p.pieces = true
+	for range 2 {
+		b := p.take()
+		if b.GetPiece().GetEndStep() != b.GetId().GetPiece()+1 || b.GetPiece().GetToStores() {
+			g.t.Fatalf("%v is bound as %v", b.GetId(), b.GetPiece())
+		}
+		p.tell(g.success(b))
+	}
+}
+
+// The part may be whole, in a region that no merge will reach.
+func TestAPartThatAMergeCouldNotGetIsMadeAgainForTheStores(t *testing.T) {
+	p := start(t, nil).pilot("p")
+	p.finishTwoPieces()
+	p.tell(&api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, LostParts: []uint32{1}})
+	if b := p.take(); b.GetId().GetPiece() != 1 || !b.GetPiece().GetToStores() {
+		t.Errorf("after the merge %v is bound as %v", b.GetId(), b.GetPiece())
+	}
+}
