@@ -3,12 +3,14 @@ package e2e
 import (
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/node"
 )
@@ -16,23 +18,12 @@ import (
 func TestAKeyStaysRetiredThroughRestoresOfAnEarlierBackup(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
-	config, members := g.Dir+"/client.yaml", named(g, "matchmaker")
+	members := named(g, "matchmaker")
 	bob := g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: "bob"}))
-	g.Run("admin", "backup", "b")
-	g.Run("admin", "key", "rotate")
-	g.Run("admin", "token", "issue", "admin", "admin", "--save", config)
-	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+	backUpAndRetire(g)
 	for range 2 {
-		g.Eventually("a store knows that", func() bool {
-			return slices.Equal(node.SavedDirectory(g.Process("store-0").Dir).GetKeyIds(), []uint32{2})
-		})
-		wipe(t, g, members...)
-		first := g.Process(members[0])
-		if err := os.Remove(config); err != nil {
-			t.Fatal(err)
-		}
-		g.Run("admin", "restore", "b", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
-		g.Admin = g.Admin.As(must(client.LoadConfig(config)).Token)
+		awaitRetirement(g)
+		restoreWithNewAdmin(t, g, members)
 		startNodes(t, g, members[0])
 		g.Eventually("the retired token is refused", func() bool {
 			_, err := bob.Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))
@@ -42,4 +33,65 @@ func TestAKeyStaysRetiredThroughRestoresOfAnEarlierBackup(t *testing.T) {
 		awaitHealthy(g)
 	}
 	g.As("carol").Run("status")
+}
+
+func TestAMemberThatMissedTheNewKeyOfARestoreGetsItWithNoLeader(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	members := named(g, "matchmaker")
+	backUpAndRetire(g)
+	awaitRetirement(g)
+	for _, p := range g.Processes() {
+		g.Kill(p.Name)
+	}
+	restoreWithNewAdmin(t, g, members)
+	startNodes(t, g, members...)
+	for _, name := range members {
+		awaitVoting(g, name)
+	}
+	g.Signal(members[2], syscall.SIGSTOP)
+	g.Eventually("it is silent", func() bool { return standings(g)[members[2]].State == "unreachable" })
+	startNodes(t, g, "store-0")
+	g.Eventually("the others have only the new key, and have told the leader", func() bool {
+		state, err := g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))
+		return err == nil && !slices.ContainsFunc(state.GetNodes(), func(n *api.NodeState) bool {
+			return slices.Contains(members[:2], n.GetNode().GetName()) && n.GetStatus().GetKeyId() != 2
+		})
+	})
+	g.Kill(members[1]) // it will vote again only when the third has reported to it
+	startNodes(t, g, members[1])
+	g.Eventually("there is no leader", func() bool {
+		s := standings(g)
+		return s[members[0]].State == "follower" && s[members[1]].State == "waiting"
+	})
+	g.Signal(members[2], syscall.SIGCONT)
+	for _, name := range members {
+		awaitVoting(g, name)
+	}
+}
+
+// backUpAndRetire writes the backup b, and then retires its only key.
+func backUpAndRetire(g *gridtest.Grid) {
+	g.Run("admin", "backup", "b")
+	g.Run("admin", "key", "rotate")
+	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
+	g.Eventually("the key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+}
+
+func awaitRetirement(g *gridtest.Grid) {
+	g.Eventually("a store knows that", func() bool {
+		return slices.Equal(node.SavedDirectory(g.Process("store-0").Dir).GetKeyIds(), []uint32{2})
+	})
+}
+
+// restoreWithNewAdmin empties the members' folders, and restores b into the first.
+func restoreWithNewAdmin(t *testing.T, g *gridtest.Grid, members []string) {
+	t.Helper()
+	wipe(t, g, members...)
+	config, first := localgrid.ConfigPath(g.Dir), g.Process(members[0])
+	if err := os.Remove(config); err != nil {
+		t.Fatal(err)
+	}
+	g.Run("admin", "restore", "b", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
+	g.Admin = g.Admin.As(must(client.LoadConfig(config)).Token)
 }

@@ -46,7 +46,8 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 	local := n.Guard(connect.NewUnaryHandlerSimple(api.GridJoinProcedure, q.readmit, limit), auth.Control, api.Role_ROLE_MATCHMAKER)
 	n.Mux.HandleFunc(api.GridJoinProcedure, func(w http.ResponseWriter, r *http.Request) {
 		claims, _ := n.Keys.Verify(auth.Control, auth.Bearer(r))
-		if claims.GetRole() == api.Role_ROLE_MATCHMAKER && q.log.Status().Leader == "" {
+		group := api.HistoryOf(r.Header).GetNewest().GetGroup() // 0 for an empty folder
+		if claims.GetRole() == api.Role_ROLE_MATCHMAKER && q.log.Status().Leader == "" && (group == 0 || group == q.log.Mark().Group) {
 			local.ServeHTTP(w, r)
 		} else {
 			logged.ServeHTTP(w, r)
@@ -80,11 +81,11 @@ func (q quorum) diskStatus() *api.NodeStatus {
 	return status
 }
 
-// readmit gives a matchmaker whose folder was emptied its certificate and keys. Without
-// them it cannot answer the others, who may be waiting for that answer to elect a leader.
+// readmit gives a matchmaker whose folder was emptied, or that has missed a key, its certificate and keys. Without them it
+// cannot answer the others, who may be waiting for that answer to elect a leader. It never gives less than either of the two knows.
 func (q quorum) readmit(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
 	state, caller := q.registry.State(), auth.Caller(ctx)
-	if state.GetDirectory().GetEpoch() < q.node.Directory().Epoch || !state.Readmits(caller, req) {
+	if state.GetDirectory().GetEpoch() < max(q.node.Directory().Epoch, req.GetDenials().GetEpoch()) || !state.Readmits(caller, req) {
 		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the matchmakers have no leader at the moment"))
 	}
 	return state.Grant(caller, req)

@@ -233,6 +233,9 @@ func (n *Node) watch(ctx context.Context) error {
 			if failures%60 == 15 {
 				n.Log.Warn("no answer from the matchmakers", "error", err)
 			}
+			if joined && n.Role == api.Role_ROLE_MATCHMAKER {
+				n.askForKeys(ctx)
+			}
 			_ = dial.Pause(ctx, failures, 500*time.Millisecond) // the loop checks ctx
 		}
 	}

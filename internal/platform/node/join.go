@@ -14,14 +14,27 @@ import (
 )
 
 // join gets a new certificate and the current keys, and tells the grid this node's address and size.
-func (n *Node) join(ctx context.Context) error {
+func (n *Node) join(ctx context.Context) error { return n.requestGrant(ctx, false) }
+
+// askForKeys is for a matchmaker that finds no leader, since it may have missed the key that the others need it to have to elect one.
+// Any member that is not behind it can give that. Each refusal, as also of the next report, turns the calls to another member.
+func (n *Node) askForKeys(ctx context.Context) {
+	for range n.MatchmakerAddresses() {
+		if err := n.requestGrant(ctx, true); err == nil || dial.Final(err) {
+			return
+		}
+	}
+}
+
+// requestGrant joins. A fallback does not put out another server of this name.
+func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	private, public, err := auth.NewKey()
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary}
+	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary, Fallback: fallback}
 	if n.current.Load() != nil {
 		d := n.Directory()
 		req.Denials = &api.Directory{Epoch: d.Epoch, Revoked: d.Revoked, Banned: d.Banned, Robots: d.Robots, KeyIds: d.KeyIds, DenialsMac: d.DenialsMac}
@@ -29,7 +42,7 @@ func (n *Node) join(ctx context.Context) error {
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if n.wantsInvitation(err) {
 		saved, offered := n.tokenClaims()
-		req.Fallback = saved.GetId() != offered.GetId() // one token may be signed with two keys
+		req.Fallback = fallback || saved.GetId() != offered.GetId() // one token may be signed with two keys
 		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
 		switch second, refusal := api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req); {
 		case refusal == nil:
