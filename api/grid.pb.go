@@ -2079,6 +2079,7 @@ type Person struct {
 	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	LinkOrder     uint64                 `protobuf:"varint,4,opt,name=link_order,json=linkOrder,proto3" json:"link_order,omitempty"` // higher for each later link to the account; 0 if a login took it, or release 0.5 linked it
 	Unused        bool                   `protobuf:"varint,5,opt,name=unused,proto3" json:"unused,omitempty"`                        // an admin linked it, and the account has never logged in under it
+	Undone        bool                   `protobuf:"varint,6,opt,name=undone,proto3" json:"undone,omitempty"`                        // an admin has since linked another name to the account
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2144,6 +2145,13 @@ func (x *Person) GetLinkOrder() uint64 {
 func (x *Person) GetUnused() bool {
 	if x != nil {
 		return x.Unused
+	}
+	return false
+}
+
+func (x *Person) GetUndone() bool {
+	if x != nil {
+		return x.Undone
 	}
 	return false
 }
@@ -2726,14 +2734,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tissued_ms\x18\x02 \x01(\x03R\bissuedMs\x12\x1b\n" +
 	"\tissued_by\x18\x03 \x01(\tR\bissuedBy\x12\x15\n" +
 	"\x06key_id\x18\x04 \x01(\rR\x05keyId\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\tR\x05state\"\x85\x01\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"\x9d\x01\n" +
 	"\x06Person\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
 	"\asubject\x18\x03 \x01(\tR\asubject\x12\x1d\n" +
 	"\n" +
 	"link_order\x18\x04 \x01(\x04R\tlinkOrder\x12\x16\n" +
-	"\x06unused\x18\x05 \x01(\bR\x06unused\">\n" +
+	"\x06unused\x18\x05 \x01(\bR\x06unused\x12\x16\n" +
+	"\x06undone\x18\x06 \x01(\bR\x06undone\">\n" +
 	"\x10DrainSiteRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\bR\x06resume\"\x13\n" +

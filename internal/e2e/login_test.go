@@ -185,6 +185,32 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 		t.Errorf("%q are banned", banned)
 	}
 
+	// A link stays undone when the name that undid it moves on, whether it was used or not.
+	for i, used := range []bool{false, true} {
+		subject, own, other := fmt.Sprint("8", i), fmt.Sprint("fay", i), fmt.Sprint("gil", i)
+		expect(login("fay.yaml", account(subject, own)), "Logged in as "+own)
+		g.Run("admin", "link", other, subject)
+		if used {
+			expect(login("fay.yaml", account(subject, own)), "Logged in as "+other)
+		}
+		g.Run("admin", "link", own, subject)
+		g.Run("admin", "link", own, subject+"-new")
+		expect(login("fresh.yaml", account(subject, own)), "the name "+own+" is in use")
+		expect(login("fresh.yaml", account(subject, other)), "the name "+other+" is in use")
+		g.Run("admin", "link", other, subject)
+		expect(login("fay.yaml", account(subject, own)), "Logged in as "+other)
+	}
+
+	// A slip may also be mended by linking the name to the right account.
+	expect(login("hal.yaml", account("9", "hal")), "Logged in as hal")
+	for _, file := range []string{"fresh.yaml", "hal.yaml"} {
+		g.Run("admin", "link", "ida", "9")
+		g.Run("admin", "link", "ida", "10")
+		expect(login(file, account("9", "hal")), "Logged in as hal")
+		expect(login("laptop.yaml", account("9", "renamed")), "Logged in as hal")
+		g.Run("admin", "link", "hal", "9")
+	}
+
 	configure(`client_secret: shared, scopes: [org.cilogon.userinfo], allow_groups: ["CO:COU:eic:members:active"]`)
 	cilogon := map[string]any{"sub": "http://cilogon.org/serverA/users/12", "isMemberOf": []string{"CO:COU:eic:members:active"}}
 	expect(login("ci.yaml", cilogon), "Logged in as cilogon.org.serverA.users.12")

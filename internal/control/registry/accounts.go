@@ -27,20 +27,31 @@ func (s *Service) accountNames(ctx context.Context, p *api.Person) (names []*api
 
 // readAccount leaves out a link that another undid before the account had used it.
 func readAccount(r pebble.Reader, p *api.Person) (names []*api.Person, err error) {
-	var newest uint64
 	err = record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, other *api.Person) (bool, error) {
-		if sameAccount(other, p) {
-			names, newest = append(names, other), max(newest, other.GetLinkOrder())
+		if sameAccount(other, p) && (!other.GetUndone() || !other.GetUnused()) {
+			names = append(names, other)
 		}
 		return true, nil
 	})
-	return slices.DeleteFunc(names, func(p *api.Person) bool { return p.GetUnused() && p.GetLinkOrder() < newest }), err
+	return names, err
+}
+
+// undoOthers marks the other names of a link's account, so that none takes the link's place if that moves to another account.
+func undoOthers(tx *record.Txn, link *api.Person) {
+	names, err := readAccount(tx.Batch, link)
+	tx.Check(err)
+	for _, p := range names {
+		if p.GetName() != link.GetName() {
+			p.Undone = true
+			tx.Put(personKeys().Text(p.GetName()), p)
+		}
+	}
 }
 
 // linkedName returns the name under which an account logs in: the one that an admin linked last, or else its only one, or else the one that its claim gives.
 func (s *Service) linkedName(ctx context.Context, claimed *api.Person) (string, error) {
 	names, err := s.accountNames(ctx, claimed)
-	if len(names) > 0 {
+	if names = slices.DeleteFunc(names, (*api.Person).GetUndone); len(names) > 0 {
 		newest := slices.MaxFunc(names, func(a, b *api.Person) int { return cmp.Compare(a.GetLinkOrder(), b.GetLinkOrder()) })
 		if newest.GetLinkOrder() > 0 || len(names) == 1 {
 			return newest.GetName(), err
@@ -53,7 +64,7 @@ func (s *Service) linkedName(ctx context.Context, claimed *api.Person) (string, 
 // so until none is left a link has no order, and is refused if it would need one.
 func (s *Service) orderLink(ctx context.Context, link *api.Person) error {
 	names, err := s.accountNames(ctx, link)
-	link.LinkOrder, link.Unused = 0, false
+	link.LinkOrder, link.Unused, link.Undone = 0, false, false
 	if s.Known(queue.Safeguards) {
 		for _, p := range names {
 			link.LinkOrder = max(link.LinkOrder, p.GetLinkOrder())

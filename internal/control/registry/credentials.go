@@ -51,6 +51,9 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 	if c.GetLink() == nil && tx.Get(personKeys().Text(p.GetName()), holder) && !proto.Equal(p, holder) {
 		return errNameTaken, tx.Err()
 	}
+	if c.GetLink().GetLinkOrder() > 0 {
+		undoOthers(&tx, p)
+	}
 	tx.Put(personKeys().Text(p.GetName()), p)
 	return nil, tx.Err()
 }
@@ -175,8 +178,15 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		}))
 	})
 	switch {
-	case err != nil || tied && sameAccount(holder, p) && !holder.Unused:
+	case err != nil:
 		return err
+	case tied && sameAccount(holder, p) && holder.Undone: // only the account's claim leads here, once its last link has moved away
+		if holder.LinkOrder > 0 && !shown {
+			return errNameTaken
+		}
+		return s.logCredential(ctx, &Credential{Link: p})
+	case tied && sameAccount(holder, p) && !holder.Unused:
+		return nil
 	case tied && sameAccount(holder, p):
 		holder.Unused = false
 		return s.logCredential(ctx, &Credential{Link: holder})
