@@ -176,8 +176,7 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 		if jobs := s.queue.LiveBefore(next.RotatedMs + Silence(next.Directory).Milliseconds()); jobs > 0 && len(next.Masters) > 1 && !req.Force {
 			return fmt.Errorf("%d running jobs may need the old key to read and to store; let them end, or give --force and they run again", jobs)
 		}
-		next.retireKeysBefore(next.Directory.KeyIds[0])
-		next.Reprieve = nil
+		next.retireOldKeys()
 		return nil
 	})
 	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err

@@ -98,3 +98,24 @@ func TestOfABackupsRetiredKeyOnlyTheReprievedTokensAreTaken(t *testing.T) {
 		t.Error("its old token outlasts its need")
 	}
 }
+
+func TestAReprieveThatWasEndedAfterTheBackupStaysEnded(t *testing.T) {
+	s, _ := restoredState(t)
+	token := s.Keyring().Sign(auth.Control, &api.Claims{Id: "saved"})
+	s.retireBackupsKeys([]string{"saved"})
+	s.Lost.NewestKey = 2 // as the restore of a backup of this state sets it
+	for _, ended := range []bool{false, true} {
+		lost, restored := proto.CloneOf(s), proto.CloneOf(s)
+		if ended {
+			lost.retireOldKeys()
+		}
+		lost.Directory.Epoch = 11
+		lost.Directory.DenialsMac = lost.denialsMAC(lost.Directory)
+		restored.recall(lost.Directory, nil)
+		for name, state := range map[string]*State{"before": lost, "after": restored} {
+			if refused := state.reprieved(token) == nil; refused != ended {
+				t.Errorf("ended: %v; refused %s the restore: %v", ended, name, refused)
+			}
+		}
+	}
+}

@@ -162,6 +162,7 @@ type Reprieve struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Masters       map[uint32][]byte      `protobuf:"bytes,1,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // those keys, by id
 	Tokens        []string               `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`                                                                              // ids, sorted
+	Id            string                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`                                                                                      // revoked like a token's when it ends, so that servers recall that after a restore
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +209,13 @@ func (x *Reprieve) GetTokens() []string {
 		return x.Tokens
 	}
 	return nil
+}
+
+func (x *Reprieve) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 // Lost is the part of the grid's history that the last restore left out, and that no server has brought back yet.
@@ -394,10 +402,11 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11VocabulariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xa1\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\xb1\x01\n" +
 	"\bReprieve\x12A\n" +
 	"\amasters\x18\x01 \x03(\v2'.tess.registry.v1.Reprieve.MastersEntryR\amasters\x12\x16\n" +
-	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x1a:\n" +
+	"\x06tokens\x18\x02 \x03(\tR\x06tokens\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\xee\x01\n" +

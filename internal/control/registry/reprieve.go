@@ -37,7 +37,13 @@ func (s *State) retireBackupsKeys(reprieved []string) {
 		s.addKey()
 	}
 	s.retireKeysBefore(newest + 1)
-	s.Reprieve = &Reprieve{Masters: masters, Tokens: without(slices.Compact(slices.Sorted(slices.Values(reprieved))), []string{""})}
+	s.Reprieve = &Reprieve{Id: newTokenID(), Masters: masters, Tokens: without(slices.Compact(slices.Sorted(slices.Values(reprieved))), []string{""})}
+}
+
+// retireOldKeys leaves only the newest key, and no token that outlives another.
+func (s *State) retireOldKeys() {
+	s.revoke(s.Reprieve.GetId())
+	s.retireKeysBefore(s.Directory.KeyIds[0])
 }
 
 // Reprieved returns the claims of a control token that outlives its key, or nil.

@@ -194,6 +194,9 @@ func (s *State) revoke(id string) {
 	if id != "" {
 		s.Directory.Revoked = with(s.Directory.Revoked, id)
 	}
+	if id == s.Reprieve.GetId() {
+		s.Reprieve = nil
+	}
 }
 
 // revokesAll reports whether the state has the empty id, which release 0.5 could log. mend takes it out.
