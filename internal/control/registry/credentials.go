@@ -120,11 +120,23 @@ func (s *Service) checkNotSuperseded(state *State, c *api.Claims, address string
 		if err == nil {
 			_, err = record.Get(r, tokenKeys().Text(c.GetName()).Text(state.NodeTokens[c.GetName()]), present)
 		}
-		if err == nil && present.GetIssuedMs() > own.GetIssuedMs() {
+		if err == nil && issuedLater(present, own, Mark(s.log).GetGroup()) {
 			return fmt.Errorf("another %s has joined with a later token", c.GetName())
 		}
 		return err
 	})
+}
+
+// issuedLater orders two listed tokens by their places in the log, since dates can be taken back.
+// Only the dates order two that are from release 0.5, or from different groups before the present one.
+func issuedLater(a, b *api.IssuedToken, group uint64) bool {
+	switch atA, atB := a.GetClaims().GetIssuedAt(), b.GetClaims().GetIssuedAt(); {
+	case atA != nil && atA.GetGroup() == atB.GetGroup():
+		return atA.GetIndex() > atB.GetIndex()
+	case atA.GetGroup() == group || atB.GetGroup() == group:
+		return atA.GetGroup() == group
+	}
+	return a.GetIssuedMs() > b.GetIssuedMs()
 }
 
 // Link implements api.AdminHandler.
