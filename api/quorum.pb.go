@@ -26,6 +26,7 @@ const (
 type StandingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CountStores   bool                   `protobuf:"varint,1,opt,name=count_stores,json=countStores,proto3" json:"count_stores,omitempty"`
+	CountOrigins  bool                   `protobuf:"varint,2,opt,name=count_origins,json=countOrigins,proto3" json:"count_origins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,19 +68,27 @@ func (x *StandingRequest) GetCountStores() bool {
 	return false
 }
 
+func (x *StandingRequest) GetCountOrigins() bool {
+	if x != nil {
+		return x.CountOrigins
+	}
+	return false
+}
+
 type MemberStanding struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`   // leader, follower, waiting or unreachable
-	Detail        string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"` // why it waits or cannot be reached
-	Term          uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"` // index of the last entry in its state
-	LogBytes      uint64                 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
-	Peers         map[string]string      `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the members it knows of: addresses by name
-	StoresReached *uint32                `protobuf:"varint,9,opt,name=stores_reached,json=storesReached,proto3,oneof" json:"stores_reached,omitempty"`                               // if the request asked; release 0.5 never says
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address        string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	State          string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`   // leader, follower, waiting or unreachable
+	Detail         string                 `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"` // why it waits or cannot be reached
+	Term           uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	Applied        uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"` // index of the last entry in its state
+	LogBytes       uint64                 `protobuf:"varint,7,opt,name=log_bytes,json=logBytes,proto3" json:"log_bytes,omitempty"`
+	Peers          map[string]string      `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the members it knows of: addresses by name
+	StoresReached  *uint32                `protobuf:"varint,9,opt,name=stores_reached,json=storesReached,proto3,oneof" json:"stores_reached,omitempty"`                               // if the request asked; release 0.5 never says
+	OriginsReached *uint32                `protobuf:"varint,10,opt,name=origins_reached,json=originsReached,proto3,oneof" json:"origins_reached,omitempty"`                           // likewise
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MemberStanding) Reset() {
@@ -175,6 +184,13 @@ func (x *MemberStanding) GetStoresReached() uint32 {
 	return 0
 }
 
+func (x *MemberStanding) GetOriginsReached() uint32 {
+	if x != nil && x.OriginsReached != nil {
+		return *x.OriginsReached
+	}
+	return 0
+}
+
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -259,9 +275,10 @@ var File_api_quorum_proto protoreflect.FileDescriptor
 
 const file_api_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/quorum.proto\x12\atess.v1\"4\n" +
+	"\x10api/quorum.proto\x12\atess.v1\"Y\n" +
 	"\x0fStandingRequest\x12!\n" +
-	"\fcount_stores\x18\x01 \x01(\bR\vcountStores\"\xea\x02\n" +
+	"\fcount_stores\x18\x01 \x01(\bR\vcountStores\x12#\n" +
+	"\rcount_origins\x18\x02 \x01(\bR\fcountOrigins\"\xac\x03\n" +
 	"\x0eMemberStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -271,12 +288,15 @@ const file_api_quorum_proto_rawDesc = "" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x1b\n" +
 	"\tlog_bytes\x18\a \x01(\x04R\blogBytes\x128\n" +
 	"\x05peers\x18\b \x03(\v2\".tess.v1.MemberStanding.PeersEntryR\x05peers\x12*\n" +
-	"\x0estores_reached\x18\t \x01(\rH\x00R\rstoresReached\x88\x01\x01\x1a8\n" +
+	"\x0estores_reached\x18\t \x01(\rH\x00R\rstoresReached\x88\x01\x01\x12,\n" +
+	"\x0forigins_reached\x18\n" +
+	" \x01(\rH\x01R\x0eoriginsReached\x88\x01\x01\x1a8\n" +
 	"\n" +
 	"PeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x11\n" +
-	"\x0f_stores_reached\"(\n" +
+	"\x0f_stores_reachedB\x12\n" +
+	"\x10_origins_reached\"(\n" +
 	"\x12DeclareLostRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x15\n" +
 	"\x13DeclareLostResponse2\x91\x01\n" +

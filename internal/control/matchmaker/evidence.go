@@ -90,13 +90,23 @@ func (o *overview) standing(ctx context.Context, member *api.Node, req *api.Stan
 
 // storesReachedBy is 0 for a member that does not answer, and untold for one of an older release.
 func (o *overview) storesReachedBy(ctx context.Context, member *api.Node) uint32 {
+	return o.reachedBy(ctx, member, &api.StandingRequest{CountStores: true})
+}
+
+// originsReachedBy is the same for origins.
+func (o *overview) originsReachedBy(ctx context.Context, member *api.Node) uint32 {
+	return o.reachedBy(ctx, member, &api.StandingRequest{CountOrigins: true})
+}
+
+// reachedBy takes a request for one count.
+func (o *overview) reachedBy(ctx context.Context, member *api.Node, req *api.StandingRequest) uint32 {
 	ctx, cancel := context.WithTimeout(ctx, 2*askWait)
 	defer cancel()
-	standing, err := o.standing(ctx, member, &api.StandingRequest{CountStores: true})
-	if err == nil && standing.StoresReached == nil {
-		return untold
+	standing, err := o.standing(ctx, member, req)
+	if err != nil {
+		return 0
 	}
-	return standing.GetStoresReached()
+	return *cmp.Or(standing.StoresReached, standing.OriginsReached, new(uint32(untold)))
 }
 
 // whyNoVote returns "" if the process now at a matchmaker's address votes.

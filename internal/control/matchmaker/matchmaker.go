@@ -78,7 +78,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	members.Mount(handle)
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer toStores.CloseIdleConnections()
-	quorum{n, log, m.registry, toStores}.mount(forward, members)
+	toOrigins := n.Dialer.Bulk(api.Role_ROLE_ORIGIN)
+	toOrigins.DisableKeepAlives = true // as for a listing
+	storeProbe, originProbe := probe{api.Role_ROLE_STORE, n.Directory, toStores}, probe{api.Role_ROLE_ORIGIN, n.Directory, toOrigins}
+	quorum{n, log, m.registry, storeProbe, originProbe}.mount(forward, members)
 	path, h := members.Login()
 	n.Mux.Handle(path, forward.leaderOnly(h))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
@@ -118,7 +121,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
-				stores := reach{n.Directory, func(ctx context.Context) uint32 { return storesReached(ctx, n.Directory(), toStores) }, view.storesReachedBy, log.HandOver}
+				stores := reach{n.Directory, cutOffFromStores, storeProbe.count, view.storesReachedBy, nil, log.HandOver}
+				disk := room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}
+				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
 				err := runLoops(ctx,
 					users.Lead,
 					stranded.Lead,
@@ -128,8 +133,9 @@ func Run(ctx context.Context, n *node.Node) error {
 					func(ctx context.Context) { archive.Lead(ctx, known) },
 					spaceCollections,
 					func(ctx context.Context) { rewindTime(ctx, log, known) },
-					room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}.lead,
+					disk.lead,
 					stores.lead,
+					origins.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
 					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },
 					dispatcher.Lead,

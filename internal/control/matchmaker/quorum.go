@@ -19,10 +19,10 @@ import (
 
 // quorum answers what must work while there is no leader.
 type quorum struct {
-	node     *node.Node
-	log      *replica.Replica
-	registry *registry.Machine
-	toStores http.RoundTripper
+	node            *node.Node
+	log             *replica.Replica
+	registry        *registry.Machine
+	stores, origins probe
 }
 
 // mount adds the calls that repair a group, and the backup.
@@ -110,7 +110,10 @@ func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.Me
 		standing.Peers[m.Name] = m.Address
 	}
 	if req.GetCountStores() {
-		standing.StoresReached = new(storesReached(ctx, q.node.Directory(), q.toStores))
+		standing.StoresReached = new(q.stores.count(ctx))
+	}
+	if req.GetCountOrigins() {
+		standing.OriginsReached = new(q.origins.count(ctx))
 	}
 	return standing, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,15 +15,22 @@ import (
 // untold is the count of a member that cannot say. It falls short of no other, and is no reason to give it the lead.
 const untold = math.MaxUint32
 
-// storesReached counts the stores that answer this member.
-func storesReached(ctx context.Context, d *api.Directory, toStores http.RoundTripper) uint32 {
+// A probe calls the servers of one role.
+type probe struct {
+	role      api.Role
+	directory func() *api.Directory
+	transport http.RoundTripper
+}
+
+// count counts those that answer this member.
+func (p probe) count(ctx context.Context) uint32 {
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
 	var reached atomic.Uint32
 	var calls sync.WaitGroup
-	for _, store := range d.Servers(api.Role_ROLE_STORE, "") {
+	for _, server := range p.directory().Servers(p.role, "") {
 		calls.Go(func() {
-			if answers(ctx, toStores, store.GetAddress()) {
+			if answers(ctx, p.transport, server.GetAddress()) {
 				reached.Add(1)
 			}
 		})
@@ -31,12 +39,13 @@ func storesReached(ctx context.Context, d *api.Directory, toStores http.RoundTri
 	return reached.Load()
 }
 
-// A reach hands the lead over when this member is cut off from stores that another reaches. Only the leader starts
-// chains and merges, for which it reads outputs, and any two stores may hold both copies of one.
+// A reach hands the lead over when this member is cut off from servers that another reaches. There is one for stores, and one for origins.
 type reach struct {
 	directory func() *api.Directory
-	own       func(context.Context) uint32            // counts the stores that this member reaches
+	cutOff    func(d *api.Directory, reached uint32) bool
+	own       func(context.Context) uint32            // counts the servers that this member reaches
 	other     func(context.Context, *api.Node) uint32 // and those that a member does, if it says
+	unfit     func(context.Context) []string          // if set, names the members that would give the lead back for a weightier reason
 	handOver  func(ctx context.Context, avoid ...string)
 }
 
@@ -48,7 +57,7 @@ func (r reach) lead(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if !cutOff(d, r.own(ctx)) {
+		if !r.cutOff(d, r.own(ctx)) {
 			good = time.Now()
 		} else if time.Since(good) > d.Lease() {
 			r.yield(ctx, d)
@@ -56,11 +65,17 @@ func (r reach) lead(ctx context.Context) {
 	}
 }
 
-func cutOff(d *api.Directory, reached uint32) bool {
+// Only the leader starts chains and merges, for which it reads outputs, and any two stores may hold both copies of one.
+func cutOffFromStores(d *api.Directory, reached uint32) bool {
 	return int(reached)+2 <= len(d.Servers(api.Role_ROLE_STORE, ""))
 }
 
-// survey counts the stores that each of the members reaches, and those that this one does.
+// Only the leader lists a folder, for which it asks every origin.
+func cutOffFromOrigins(d *api.Directory, reached uint32) bool {
+	return int(reached) < len(d.Servers(api.Role_ROLE_ORIGIN, ""))
+}
+
+// survey counts the servers that each of the members reaches, and those that this one does.
 func (r reach) survey(ctx context.Context, members []*api.Node) (counts []uint32, own uint32) {
 	counts = make([]uint32, len(members))
 	var calls sync.WaitGroup
@@ -68,16 +83,16 @@ func (r reach) survey(ctx context.Context, members []*api.Node) (counts []uint32
 		calls.Go(func() { counts[i] = r.other(ctx, m) })
 	}
 	calls.Wait()
-	return counts, r.own(ctx) // afterwards, or stores that have just started would seem to answer only the others
+	return counts, r.own(ctx) // afterwards, or servers that have just started would seem to answer only the others
 }
 
-// fallsShort names the members that are cut off from stores, and reach fewer than this one.
+// fallsShort names the members that are cut off, and reach fewer than this one.
 func (r reach) fallsShort(ctx context.Context) (names []string) {
 	d := r.directory()
 	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
 	counts, own := r.survey(ctx, members)
 	for i, m := range members {
-		if counts[i] < own && cutOff(d, counts[i]) {
+		if counts[i] < own && r.cutOff(d, counts[i]) {
 			names = append(names, m.GetName())
 		}
 	}
@@ -93,7 +108,10 @@ func (r reach) yield(ctx context.Context, d *api.Directory) {
 			avoid = append(avoid, m.GetName())
 		}
 	}
-	if len(avoid) < len(members) {
+	if len(avoid) < len(members) && r.unfit != nil {
+		avoid = append(avoid, r.unfit(ctx)...)
+	}
+	if slices.ContainsFunc(members, func(m *api.Node) bool { return !slices.Contains(avoid, m.GetName()) }) {
 		r.handOver(ctx, avoid...)
 	}
 }

@@ -34,6 +34,7 @@ func TestALeaderYieldsOnlyToOneThatReachesStoresThatItNeeds(t *testing.T) {
 				var avoided []string
 				reach{
 					directory: func() *api.Directory { return d },
+					cutOff:    cutOffFromStores,
 					own:       func(context.Context) uint32 { return c.reached["a"] },
 					other:     func(_ context.Context, m *api.Node) uint32 { return c.reached[m.Name] },
 					handOver:  func(_ context.Context, avoid ...string) { avoided = avoid },
@@ -54,11 +55,47 @@ func TestOnlyAMemberThatWouldGiveTheLeadBackFallsShort(t *testing.T) {
 	for own, want := range map[uint32][]string{4: {"none", "two"}, 2: {"none"}, 0: nil} {
 		got := reach{
 			directory: func() *api.Directory { return d },
+			cutOff:    cutOffFromStores,
 			own:       func(context.Context) uint32 { return own },
 			other:     func(_ context.Context, m *api.Node) uint32 { return reached[m.Name] },
 		}.fallsShort(t.Context())
 		if !slices.Equal(got, want) {
 			t.Errorf("beside a leader that reaches %d stores: %v", own, got)
 		}
+	}
+}
+
+func TestALeaderYieldsToOneThatReachesMoreOriginsAndCouldKeepTheLead(t *testing.T) {
+	d := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 60}}}
+	for _, name := range []string{"a", "b", "c"} {
+		d.Nodes = append(d.Nodes, &api.Node{Name: name, Role: api.Role_ROLE_MATCHMAKER}, &api.Node{Name: "origin-" + name, Role: api.Role_ROLE_ORIGIN})
+	}
+	for name, c := range map[string]struct {
+		reached      map[string]uint32
+		unfit, avoid []string
+	}{
+		"cut off from one":   {map[string]uint32{"a": 2, "b": 2, "c": 3}, nil, []string{"a", "b"}},
+		"one other is unfit": {map[string]uint32{"a": 2, "b": 3, "c": 3}, []string{"c"}, []string{"a", "c"}},
+		"both are unfit":     {map[string]uint32{"a": 0, "b": 3, "c": 3}, []string{"b", "c"}, nil},
+		"an origin is down":  {map[string]uint32{"a": 2, "b": 2, "c": 2}, nil, nil},
+		"the others are old": {map[string]uint32{"a": 0, "b": untold, "c": untold}, nil, nil},
+		"it reaches all":     {map[string]uint32{"a": 3, "b": 0, "c": 4}, nil, nil},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			var avoided []string
+			reach{
+				directory: func() *api.Directory { return d },
+				cutOff:    cutOffFromOrigins,
+				own:       func(context.Context) uint32 { return c.reached["a"] },
+				other:     func(_ context.Context, m *api.Node) uint32 { return c.reached[m.Name] },
+				unfit:     func(context.Context) []string { return c.unfit },
+				handOver:  func(_ context.Context, avoid ...string) { avoided = avoid },
+			}.lead(ctx)
+			if !slices.Equal(avoided, c.avoid) {
+				t.Errorf("%s: it handed over to any but %v", name, avoided)
+			}
+		})
 	}
 }

@@ -26,12 +26,17 @@ func (r room) lead(ctx context.Context) {
 		if err != nil || free >= wanted {
 			continue
 		}
-		var avoid []string
-		for _, n := range r.nodes() {
-			if n.Node.GetRole() == api.Role_ROLE_MATCHMAKER && (!n.GetUp() || n.Node.GetDraining() || n.Status.GetFreeBytes() < wanted) {
-				avoid = append(avoid, n.Node.GetName())
-			}
-		}
-		r.handOver(ctx, append(avoid, r.fallsShort(ctx)...)...)
+		r.handOver(ctx, r.unfit(ctx)...)
 	}
+}
+
+// unfit names the members that could not keep the lead, as for want of room or of stores.
+func (r room) unfit(ctx context.Context) (names []string) {
+	_, wanted, _ := r.disk() // if this disk cannot be read, the jobs' share is still known
+	for _, n := range r.nodes() {
+		if n.Node.GetRole() == api.Role_ROLE_MATCHMAKER && (!n.GetUp() || n.Node.GetDraining() || n.Status.GetFreeBytes() < wanted) {
+			names = append(names, n.Node.GetName())
+		}
+	}
+	return append(names, r.fallsShort(ctx)...)
 }
