@@ -33,7 +33,7 @@ func yieldAfterS(earlier []*queue.Run, directory *api.Directory) float64 {
 	}
 	waited, yields := 0.0, 0
 	for _, run := range earlier {
-		if run.GetAttempt().Starved() {
+		if a := run.GetAttempt(); a.Starved() || a.GotNoSoftware() {
 			waited += after(waited)
 			yields++
 		}

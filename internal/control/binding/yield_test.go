@@ -36,3 +36,11 @@ func TestAJobThatHasStarvedForMaxWaitIsLeftToFail(t *testing.T) {
 		t.Errorf("it keeps its slot for %v s", each)
 	}
 }
+
+func TestWaitsForSoftwareCountTowardMaxWait(t *testing.T) {
+	directory := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 60, MaxWaitS: 1000}}}
+	run := &queue.Run{Attempt: &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: api.NoSoftwareReason}}
+	if after := yieldAfterS([]*queue.Run{run, run}, directory); after != 0 {
+		t.Errorf("it gives up its slot once more, after %v s", after)
+	}
+}

@@ -37,6 +37,7 @@ type grid struct {
 	depose      func()
 	storesFull  atomic.Bool
 	storesDown  atomic.Bool
+	storeAlone  atomic.Bool
 	oldMember   atomic.Bool            // one matchmaker is still of release 0.5
 	beforeApply atomic.Pointer[func()] // of each command to the queue
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
@@ -56,6 +57,9 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: hooked{q, g}, catalog.Tag: catalog.New()})
 	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: g.known, Nodes: func() []*api.NodeState {
 		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load(), FreeBytes: 1 << 30}}
+		if g.storeAlone.Load() {
+			return []*api.NodeState{store, {Node: store.Node}}
+		}
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
 		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))

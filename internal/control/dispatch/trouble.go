@@ -34,7 +34,7 @@ func troubleWords(t api.Trouble) string {
 	case api.Trouble_TROUBLE_DISK:
 		return "has a disk that takes no writes"
 	case api.Trouble_TROUBLE_STORES:
-		return queue.NoStores
+		return "reaches only stores that can take nothing, or " + queue.NoStores
 	default:
 		return "cannot work"
 	}
@@ -52,7 +52,9 @@ func (r *reconciler) hearTrouble(p *pilot) {
 		return
 	}
 	r.ailments[p] = trouble
-	if !r.troubled[p] {
+	if trouble == api.Trouble_TROUBLE_STORES && r.storesUp == 1 { // no pilot finds a store with a partner, and all go on computing
+		delete(r.troubled, p)
+	} else if !r.troubled[p] {
 		r.troubled[p] = true
 		r.Node.Log.Warn("a pilot gets no work, since it "+troubleWords(trouble), "site", p.site.name, "pilot", p.name)
 	}

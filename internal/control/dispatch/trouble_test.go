@@ -63,6 +63,15 @@ func TestAFinishedJobKeepsItsOutputWhileTheStoresAreDown(t *testing.T) {
 	g.expectCommitted(task, 1)
 }
 
+func TestPilotsGoOnComputingWhileOneStoreIsUp(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 2})
+	p, req := g.pilot("p"), &api.SyncRequest{Trouble: api.Trouble_TROUBLE_STORES}
+	p.until("it is named", req, func(*api.SyncResponse) bool { return strings.Contains(g.problems(), "pilot p at s0") })
+	g.storeAlone.Store(true)
+	g.submit(1)
+	p.until("it gets work", req, func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 })
+}
+
 func TestAJobStopsMovingAmongPilotsThatAreAllCutOff(t *testing.T) {
 	g := start(t, &api.Settings{LeaseS: 2})
 	g.submit(1)

@@ -192,6 +192,11 @@ func avoided(p *queue.Piece) (places []schedule.Place, outgrew int) {
 		}
 		raised = raised || late
 	}
+	for _, run := range p.Earlier {
+		if a := run.GetAttempt(); a.GotNoSoftware() { // no region is told to fetch that, so only trying shows which can
+			places = append(places, place(a.GetSite(), a.GetHost(), a.GetPilot()))
+		}
+	}
 	return places, outgrew
 }
 

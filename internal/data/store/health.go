@@ -23,6 +23,12 @@ func (s *server) whileWell(h handler) handler {
 	}
 }
 
+func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
+	if v := s.view.Load(); s.sick() != nil || v != nil && len(v.up) == 0 {
+		http.Error(w, "its disk fails, or no other store answers it", http.StatusServiceUnavailable)
+	}
+}
+
 // space is a checkpoint.Space. A sick store has none free, so that caches send their copies to another.
 func (s *server) space() (used, free int64) {
 	if s.sick() != nil {

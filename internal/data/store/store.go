@@ -112,6 +112,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(s.acceptCopy))), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
+	n.Mux.HandleFunc("GET "+storeclient.ReadyPath, s.serveReady)
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)

@@ -35,6 +35,9 @@ const (
 	SuspectPath = "/v1/object/suspect"
 )
 
+// ReadyPath, by GET and with no token, is answered with 503 by a store that could not get an upload onto two disks.
+const ReadyPath = "/healthz/uploads"
+
 // Query names an object in a URL.
 func Query(object string, hash parcel.Hash) string {
 	return "?name=" + url.QueryEscape(object) + "&hash=" + hash.String()

@@ -22,6 +22,8 @@ type Options struct {
 	Notice Notice
 	// Fetching, if set, is told when the attempt starts and stops waiting for its data.
 	Fetching func(bool)
+	// Bringing, if set, is called when it starts to fetch its sent files, image and software, which are in the stores.
+	Bringing func() (done func())
 	// Admit, if set, is called before any program runs, and waits until its cores and memory are free. Inputs arrive meanwhile.
 	Admit func()
 	// Ended, if set, is called when there is a result and no more programs will run, a moment before Run returns.
@@ -79,6 +81,7 @@ type Attempt struct {
 func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	id := b.GetId()
 	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: withSoftware(environment(b), b), meter: newMeter(r.cfg.Source)}
+	a.meter.yieldAfter = api.Duration(b.GetYieldAfterS())
 	a.span, a.first = newSpan(b, a.plan.steps()), int(id.GetPiece())
 	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()

@@ -19,6 +19,9 @@ func (a *Attempt) bringsSoftware() bool {
 
 // bringSoftware gets the job's sent files, image and software onto this machine, and has its sandbox show the last two.
 func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (err error) {
+	if a.opts.Bringing != nil && a.bringsSoftware() {
+		defer a.opts.Bringing()()
+	}
 	large := filetree.Limits{Bytes: api.MaxSoftwareBytes, Files: api.MaxSoftwareFiles}
 	// A retry may add to what was sent.
 	if a.bundle, err = a.bring(ctx, a.b.GetBundle(), use{name: "sent files", copied: true, limits: filetree.Limits{Bytes: 2 * api.MaxSendBytes, Files: 2 * api.MaxSendFiles}}); err != nil {
@@ -51,7 +54,8 @@ func (a *Attempt) bring(ctx context.Context, in *api.Input, u use) (*item, error
 	if in == nil {
 		return nil, nil
 	}
-	it, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, u)
+	u.yields = a.meter.yieldAfter > 0
+	it, err := a.runner.software.get(ctx, in, softwareSource{a.meter}, u)
 	if err == nil {
 		a.held = append(a.held, it)
 	}

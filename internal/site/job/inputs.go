@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
@@ -50,7 +49,6 @@ type staged struct {
 // openInputs starts fetching what the next step reads. It needs no sandbox.
 func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	in, all := &inputs{a: a}, a.b.GetInputs()
-	a.meter.yieldAfter = api.Duration(a.b.GetYieldAfterS())
 	if len(all) == 0 {
 		return in, nil
 	}

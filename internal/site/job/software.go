@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
@@ -45,6 +46,8 @@ type item struct {
 	stamp stamp  // of a file as fetched
 	size  int64
 	guard *guard
+
+	starved time.Time // when a job last gave up fetching it
 }
 
 // A use is what an item is for.
@@ -55,6 +58,8 @@ type use struct {
 	transform func(*item) error
 	// copied is set if programs get copies of a tree's files, which are checked as they are made.
 	copied bool
+	// yields is set if the job gives up its slot with one that it has waited behind, and that got nothing.
+	yields bool
 }
 
 func newSoftware(dir string, limit int64) *software {
@@ -77,10 +82,13 @@ func keyOf(in *api.Input, u use) string {
 // get returns the item for in, which the caller must release. If the job that is fetching it goes away,
 // the next one to want it starts again.
 func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, u use) (*item, error) {
-	it, fetched := s.hold(keyOf(in, u)), false
+	it, fetched, asked := s.hold(keyOf(in, u)), false, time.Now()
 	err := it.exclusively(ctx, func() error {
 		if it.ready {
 			return nil
+		}
+		if u.yields && it.starved.After(asked) {
+			return readFailure(in, errNoSoftware)
 		}
 		if err := errors.Join(sandbox.RemoveAll(it.dir), sandbox.MkdirAll(it.dir)); err != nil {
 			return err
@@ -90,6 +98,9 @@ func (s *software) get(ctx context.Context, in *api.Input, source stream.Source,
 			fetch = it.fetchTree
 		}
 		err := fetch(ctx, in, source, u)
+		if errors.Is(err, errNoSoftware) {
+			it.starved = time.Now()
+		}
 		if err == nil && u.transform != nil {
 			err = u.transform(it)
 		}

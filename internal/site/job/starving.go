@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"errors"
+	"io"
 	"time"
 
 	"example.org/tess/api"
@@ -18,27 +19,44 @@ func (m *meter) patience() time.Duration {
 
 // copyOrYield is the source's Copy, but ends the attempt if the input does not come. Its error is classed.
 func (m *meter) copyOrYield(ctx context.Context, counted *tally, in *api.Input, offset, length int64) error {
-	var starved error
-	if m.yieldAfter > 0 {
-		starved = failf(api.Outcome_OUTCOME_STOPPED, "%s %s", api.StarvedReason, in.GetFile().GetPath())
-		var cancel context.CancelCauseFunc
-		ctx, cancel = context.WithCancelCause(ctx)
-		defer cancel(nil)
-		timer := time.AfterFunc(m.patience(), func() { cancel(starved) })
-		defer timer.Stop()
-		reader := counted.w
-		counted.w = writerFunc(func(p []byte) (int, error) {
-			timer.Stop()
-			defer func() { timer.Reset(m.patience()) }()
-			return reader.Write(p)
-		})
+	starved := failf(api.Outcome_OUTCOME_STOPPED, "%s %s", api.StarvedReason, in.GetFile().GetPath())
+	err := m.readOr(ctx, starved, counted.w, func(ctx context.Context, w io.Writer) error {
+		counted.w = w
+		return m.source.Copy(ctx, counted, in, offset, length)
+	})
+	if err == nil || errors.Is(err, starved) {
+		return err
 	}
-	switch err := m.source.Copy(ctx, counted, in, offset, length); {
-	case err == nil:
-		return nil
-	case starved != nil && errors.Is(context.Cause(ctx), starved):
+	return readFailure(in, err)
+}
+
+// readOr has read write to w, and ends it with starved once it has written nothing for the meter's patience.
+func (m *meter) readOr(ctx context.Context, starved error, w io.Writer, read func(context.Context, io.Writer) error) error {
+	if m.yieldAfter == 0 {
+		return read(ctx, w)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(m.patience(), func() { cancel(starved) })
+	defer timer.Stop()
+	err := read(ctx, writerFunc(func(p []byte) (int, error) {
+		timer.Stop()
+		defer func() { timer.Reset(m.patience()) }()
+		return w.Write(p)
+	}))
+	if err != nil && errors.Is(context.Cause(ctx), starved) {
 		return starved
-	default:
-		return readFailure(in, err)
 	}
+	return err
+}
+
+var errNoSoftware = failf(api.Outcome_OUTCOME_STOPPED, api.NoSoftwareReason)
+
+// softwareSource is the source of sent files, images and software. Its reads are not counted.
+type softwareSource struct{ m *meter }
+
+func (s softwareSource) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	return s.m.readOr(ctx, errNoSoftware, w, func(ctx context.Context, w io.Writer) error {
+		return s.m.source.Copy(ctx, w, in, offset, length)
+	})
 }

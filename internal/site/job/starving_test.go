@@ -3,11 +3,14 @@ package job
 import (
 	"context"
 	"io"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // A dripping source sends a byte after each gap.
@@ -52,6 +55,40 @@ func TestAJobGivesUpItsSlotOnlyIfWaitingCostsMore(t *testing.T) {
 			if (&api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}).Starved() != c.yields || !c.yields && report.GetReason() != "" {
 				t.Errorf("%s: got %v", name, report)
 			}
+		})
+	}
+}
+
+func TestJobsWhoseSentFilesDoNotComeGiveUpTheirSlotsTogether(t *testing.T) {
+	const m = time.Minute
+	for name, c := range map[string]struct {
+		path            string
+		yieldAfter, gap time.Duration
+		yields          bool
+	}{
+		"a file":                 {path: "bundle.tar", yieldAfter: 10 * m, gap: 11 * m, yields: true},
+		"a tree":                 {path: "sent" + filetree.Suffix, yieldAfter: 10 * m, gap: 11 * m, yields: true},
+		"bytes come slowly":      {path: "bundle.tar", yieldAfter: 10 * m, gap: 9 * m},
+		"they may yield no more": {path: "bundle.tar", gap: 1000 * m},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := &Runner{software: newSoftware(t.TempDir(), 1<<20), cfg: Config{Source: dripping{c.gap}, Settings: func() *api.Settings { return nil }}}
+			b := &api.Binding{YieldAfterS: c.yieldAfter.Seconds(), Bundle: &api.Input{File: &api.File{Path: c.path, Size: 3}}}
+			began := time.Now()
+			var jobs sync.WaitGroup
+			for range 3 {
+				jobs.Go(func() {
+					report := &api.Report{}
+					if err := r.NewAttempt(b, Options{}).bringSoftware(t.Context(), &sandbox.Tenant{}); err != nil {
+						Explain(report, err)
+					}
+					ended := &api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}
+					if ended.GotNoSoftware() != c.yields || ended.Starved() || !c.yields && ended.GetReason() != "" || c.yields && time.Since(began) != c.yieldAfter {
+						t.Errorf("%s: got %v after %v", name, report, time.Since(began))
+					}
+				})
+			}
+			jobs.Wait()
 		})
 	}
 }

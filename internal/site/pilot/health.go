@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -114,25 +115,33 @@ func (h *health) watchStores(ctx context.Context, lease func() time.Duration, an
 	}
 }
 
-// storeAnswers reports whether any store gives a sign of life, to a probe or to another call. What it says does not matter:
-// one that is full, or will not take some job's output, is no fault of this machine's.
+// storeAnswers reports whether any store gives a sign of life, to a probe or to another call. One that is full, or will not take
+// some job's output, is no fault of this machine's. One that lacks a partner or a disk does not count while two others
+// are silent, since those may serve other machines.
 func (p *Pilot) storeAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	calls, patience := p.stores.HTTP(), 2*liveness.Patience(p.uplink.lease())
 	stores := calls.Prefer(p.uplink.directory().Servers(api.Role_ROLE_STORE, ""), patience)
-	answers := make(chan bool, len(stores))
+	type answer struct{ heard, unready bool }
+	answers := make(chan answer, len(stores))
 	for i, store := range stores {
 		heard := calls.Heard(store.GetAddress())
 		go func() {
+			var err error
 			if pause(ctx, patience*time.Duration(i)/time.Duration(len(stores))) { // the first usually spares the others
-				_, _ = calls.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: store.GetAddress(), Path: "/healthz"}, patience)
+				_, err = calls.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: store.GetAddress(), Path: storeclient.ReadyPath}, patience)
 			}
-			answers <- calls.Heard(store.GetAddress()) != heard
+			answers <- answer{calls.Heard(store.GetAddress()) != heard, liveness.Status(err) == http.StatusServiceUnavailable}
 		}()
 	}
+	unready := 0
 	for range stores {
-		if <-answers {
+		a := <-answers
+		if a.unready {
+			unready++
+		}
+		if a.heard && (!a.unready || len(stores)-unready < 2) {
 			return true
 		}
 	}
