@@ -939,6 +939,7 @@ type Part struct {
 	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	RanS          float64                `protobuf:"fixed64,8,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`          // its steps' run time, over all attempts
 	WaitedS       float64                `protobuf:"fixed64,9,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in a binding: how long earlier merges may have waited for it
+	Heard         []string               `protobuf:"bytes,10,rep,name=heard,proto3" json:"heard,omitempty"`                     // in a binding: as in Resume
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1035,13 @@ func (x *Part) GetWaitedS() float64 {
 		return x.WaitedS
 	}
 	return 0
+}
+
+func (x *Part) GetHeard() []string {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
 }
 
 // Piece says which of a job's steps an attempt runs. They start at its id's piece. A merge runs none.
@@ -1762,6 +1770,7 @@ type Resume struct {
 	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                   // in the first of a list: saves of attempts before this one are of a history that a restore dropped
 	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`    // the run time that the save with that serial covers
 	WaitedS       float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in the first of a list: how long earlier attempts may have waited for the last save
+	Heard         []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                      // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1836,6 +1845,13 @@ func (x *Resume) GetWaitedS() float64 {
 		return x.WaitedS
 	}
 	return 0
+}
+
+func (x *Resume) GetHeard() []string {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
 }
 
 type PushRequest struct {
@@ -2418,7 +2434,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x16\n" +
 	"\x06inputs\x18\x03 \x03(\tR\x06inputs\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd9\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xef\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\rR\x05piece\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x18\n" +
@@ -2428,7 +2444,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x13\n" +
 	"\x05ran_s\x18\b \x01(\x01R\x04ranS\x12\x19\n" +
-	"\bwaited_s\x18\t \x01(\x01R\awaitedS\"\x9c\x03\n" +
+	"\bwaited_s\x18\t \x01(\x01R\awaitedS\x12\x14\n" +
+	"\x05heard\x18\n" +
+	" \x03(\tR\x05heard\"\x9c\x03\n" +
 	"\x05Piece\x12\x19\n" +
 	"\bend_step\x18\x01 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x1f\n" +
@@ -2503,14 +2521,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
 	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x19\n" +
-	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\"\x7f\n" +
+	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
+	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12 \n" +
 	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\x12)\n" +

@@ -22,6 +22,9 @@ const maxResumes = 16
 // A Builder reads bindings from one snapshot. It keeps what a task's jobs share, so use one for a whole batch.
 // It suits one goroutine.
 type Builder struct {
+	// Nodes, if set, says which servers the leader hears.
+	Nodes func() []*api.NodeState
+
 	r         pebble.Reader
 	keys      *auth.Keyring
 	directory *api.Directory
@@ -60,7 +63,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
 	binding.Confirmed, binding.AwaitStores = piece.Confirmed(id), piece.MovesForStores() > 0
 	if !piece.Whole() {
-		binding.Piece = b.piece(piece)
+		binding.Piece = b.piece(id, piece)
 	}
 	settings := b.directory.GetLayout().GetSettings()
 	binding.YieldAfterS = yieldAfterS(piece.Earlier, b.directory)
@@ -86,7 +89,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 }
 
 // piece tells a pilot which steps to run, and where the job's parts go or are.
-func (b *Builder) piece(p *queue.Piece) *api.Piece {
+func (b *Builder) piece(id *api.AttemptID, p *queue.Piece) *api.Piece {
 	job := p.Job
 	piece := &api.Piece{
 		EndStep: p.End, Steps: uint32(job.Steps.Count()), FirstInput: uint32(p.From),
@@ -107,7 +110,7 @@ func (b *Builder) piece(p *queue.Piece) *api.Piece {
 		piece.Parts = job.Parts()
 		waited := waitedS(p.Earlier, lastPartMs(job))
 		for _, part := range piece.Parts {
-			part.WaitedS = waited
+			part.WaitedS, part.Heard = waited, b.heard(id, p.Earlier, part.GetRegion())
 		}
 	}
 	for _, part := range piece.GetParts() {
@@ -192,6 +195,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 	}
 	if len(resumes) > 0 {
 		resumes[0].WaitedS = waitedS(earlier, savedMs)
+		resumes[0].Heard = b.heard(id, earlier, slices.Collect(maps.Keys(named))...)
 	}
 	return resumes
 }

@@ -39,3 +39,15 @@ func TestAPartThatAMergeCouldNotGetIsMadeAgainForTheStores(t *testing.T) {
 		t.Errorf("after the merge %v is bound as %v", b.GetId(), b.GetPiece())
 	}
 }
+
+func TestAMergeThatCannotReachItsPartsKeepsThemForAFewMoreTries(t *testing.T) {
+	p := start(t, nil).pilot("p")
+	p.finishTwoPieces()
+	for try := range 4 {
+		b := p.take()
+		if parts := b.GetPiece().GetParts(); len(parts) != 2 || (len(parts[0].GetHeard()) > 0) != (try < 3) {
+			t.Fatalf("%v is bound as %v", b.GetId(), b.GetPiece())
+		}
+		p.tell(&api.Report{Id: b.GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: api.OutOfReachReason})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -184,6 +185,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 	}
 	err = s.cfg.Log.View(func(db pebble.Reader) error {
 		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
+		nodes := sync.OnceValue(s.cfg.Nodes)
 		inputs, bytes := 0, 0
 		full := func() bool { return inputs >= maxInputs || bytes >= maxPullBytes }
 		for _, a := range answers {
@@ -193,6 +195,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 			builder := builders[a.session.GetId()]
 			if builder == nil && len(a.bind) > 0 {
 				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
+				builder.Nodes = nodes
 				builders[a.session.GetId()] = builder
 			}
 			for _, id := range a.bind {

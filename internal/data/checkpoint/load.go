@@ -43,8 +43,9 @@ type loader struct {
 	capability string
 	id         *api.AttemptID
 	resume     []*api.Resume
-	began      time.Time     // the wait for unheard caches
-	tried      map[offer]int // failed fetches
+	began      time.Time      // the wait for unheard caches
+	tried      map[offer]int  // failed fetches
+	unreached  map[offer]bool // copies whose last fetch was cutOff
 
 	broken     map[offer]bool // copies that are there, and whose last fetch met an error that may pass
 	firstBreak time.Time
@@ -52,15 +53,18 @@ type loader struct {
 }
 
 // Load unpacks the newest whole checkpoint of the attempts in resume, which has the newest first, into dir,
-// which it empties first. With ErrNone it leaves dir empty.
+// which it empties first. With ErrNone it leaves dir empty. With ErrOutOfReach the job must not start here.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
-	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}, broken: map[offer]bool{}}
+	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}, unreached: map[offer]bool{}, broken: map[offer]bool{}}
 	var failures []error
 	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
-		if l.restBroken(ctx, found.offers) {
+		if !found.cutOff && l.restBroken(ctx, found.offers) {
 			failures = nil
 			continue
+		}
+		if ctx.Err() == nil && (found.cutOff || l.unreachedBeats(found.offers)) {
+			return nil, ErrOutOfReach
 		}
 		if len(found.offers) == 0 {
 			failures = append(failures, found.unheard...)
@@ -68,6 +72,7 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		}
 		best, m, err := l.fetchLatest(ctx, found.offers[0], dir)
 		l.noteBreak(best, err)
+		l.unreached[best] = cutOff(resume[0].GetHeard(), best.address, err)
 		switch {
 		case err == nil:
 			return &Loaded{best.Version, m}, nil
@@ -88,6 +93,16 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		slog.Warn("no checkpoint could be had", "attempt", id, "error", errors.Join(failures...))
 	}
 	return nil, ErrNone
+}
+
+// unreachedBeats reports whether a copy that never arrived is better than all the offers.
+func (l *loader) unreachedBeats(offers []offer) bool {
+	for o, unreached := range l.unreached {
+		if unreached && (len(offers) == 0 || o.compare(offers[0].Version) > 0) {
+			return true
+		}
+	}
+	return false
 }
 
 func (l *loader) noteBreak(o offer, err error) {
@@ -129,7 +144,7 @@ func (l *loader) search(ctx context.Context) survey {
 		if s.blind {
 			wait = max(2*wait, WaitLeases*l.directory().Lease())
 		}
-		if s.hidden { // waiting costs no more than doing the work again
+		if s.hidden && !s.cutOff { // waiting costs no more than doing the work again
 			wait = max(wait, l.atStake(s.offers))
 		}
 		if len(s.unheard) == 0 || time.Since(l.began) >= wait || dial.Pause(ctx, round+3, l.patience()/2) != nil {

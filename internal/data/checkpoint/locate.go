@@ -31,6 +31,7 @@ type survey struct {
 	unheard []error // why the servers that may have a better one gave no answer
 	blind   bool    // they are enough to hide every copy of it, or it is known to have been stored
 	hidden  bool    // and one of them is where it was most likely put
+	cutOff  bool    // blind to a known save or to all, and one of them is heard by the leader
 }
 
 // listing is one server's answer.
@@ -68,7 +69,9 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 		}
 		s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
 		s.blind = s.blind || lacking || a.keeper && silent[a.latest] == min(copies, len(a.latest.GetCaches()))
+		s.cutOff = s.cutOff || cutOff(l.resume[0].GetHeard(), a.address, a.err)
 	}
+	s.cutOff = s.cutOff && s.blind && (lacking || len(s.offers) == 0)
 	s.hidden = s.blind && len(silent) > 0
 	return s
 }

@@ -60,7 +60,7 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 
 // LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it, or from a store that they handed it to.
 // For servers that do not answer it waits until WaitLeases after began, and for caches as long as the piece ran,
-// less what earlier merges have waited, if that is longer.
+// less what earlier merges have waited, if that is longer. If the leader hears one of them, the shorter wait ends with ErrOutOfReach.
 // The wait starts again when a silent one shows life, as behind a full link: making the part again would only fill that more.
 func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(part.GetHash())
@@ -68,7 +68,7 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 	wait := max(WaitLeases*c.directory().Lease(), waitForOne*c.patience())
 	giveUp := began.Add(wait)
 	for round := 0; ; round++ {
-		unheard, extra := false, time.Duration(0)
+		unheard, cut, extra := false, false, time.Duration(0)
 		for _, s := range c.partHolders(id, caches) {
 			req.Address = s.address
 			heard := s.via.Heard(s.address)
@@ -80,11 +80,14 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 				giveUp = time.Now().Add(wait)
 			}
 			if liveness.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
-				unheard = true
+				unheard, cut = true, cut || cutOff(part.GetHeard(), s.address, err)
 				if s.via == c.caches {
 					extra = max(api.Duration(max(part.GetRanS()-part.GetWaitedS(), 0))-wait, 0)
 				}
 			}
+		}
+		if ctx.Err() == nil && cut && round > 0 && time.Now().After(giveUp) {
+			return nil, ErrOutOfReach
 		}
 		if ctx.Err() == nil && (!unheard || round > 0 && time.Now().After(giveUp.Add(extra))) {
 			return nil, ErrLost

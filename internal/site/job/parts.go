@@ -17,7 +17,8 @@ import (
 const partsAtOnce = 16
 
 // A PartLoader unpacks one of the parts that a merge's binding lists into dir. It fails with
-// checkpoint.ErrLost if the piece must run again. Its wait for servers that are away counts from began.
+// checkpoint.ErrLost if the piece must run again, and with checkpoint.ErrOutOfReach if another pilot is to try.
+// Its wait for servers that are away counts from began.
 type PartLoader func(ctx context.Context, merge *api.Binding, part *api.Part, dir string, began time.Time) (*parcel.Manifest, error)
 
 // gathers reports whether the attempt is the merge of a job's pieces.
@@ -147,6 +148,8 @@ func (a *Attempt) loadPart(ctx context.Context, part *api.Part, began time.Time)
 	manifest, err := a.runner.cfg.LoadPart(ctx, a.b, part, dir, began)
 	if errors.Is(err, checkpoint.ErrLost) {
 		return nil, nil //nolint:nilnil // see above
+	} else if errors.Is(err, checkpoint.ErrOutOfReach) {
+		return nil, GridFault(err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -134,6 +134,9 @@ func (a *Attempt) resume(ctx context.Context) error {
 		end, _ := a.span.limit()
 		err = found.confine(a.first, end, a.stdout.headMax)
 	}
+	if errors.Is(err, checkpoint.ErrOutOfReach) {
+		return GridFault(err)
+	}
 	if errors.Is(err, errDamaged) || errors.Is(err, parcel.ErrLocal) {
 		return err // the save is sound, and another machine can take it up
 	}

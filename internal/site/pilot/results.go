@@ -98,8 +98,14 @@ func (p *Pilot) loadPart(ctx context.Context, merge *api.Binding, part *api.Part
 	}
 	object := api.AttemptObject(&api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: part.GetPiece(), Attempt: part.GetAttempt()})
 	defer p.health.callStores(id)()
-	manifest, err := p.stores.Extract(ctx, piece.GetPartsCapability(), &api.Stored{Object: object, ManifestHash: part.GetHash()}, dir)
+	stores, d := *p.stores, p.uplink.directory()
+	if heard := len(part.GetHeard()); heard > 0 && heard >= len(d.Servers(api.Role_ROLE_STORE, ""))-1 { // so one that has it is up
+		stores.GiveUpAfter = checkpoint.WaitLeases * d.Lease()
+	}
+	manifest, err := stores.Extract(ctx, piece.GetPartsCapability(), &api.Stored{Object: object, ManifestHash: part.GetHash()}, dir)
 	switch {
+	case errors.Is(err, storeclient.ErrUnreachable):
+		return nil, checkpoint.ErrOutOfReach
 	case errors.Is(err, storeclient.ErrGone), errors.Is(err, parcel.ErrCorrupt):
 		return nil, checkpoint.ErrLost
 	case err != nil && !errors.Is(err, parcel.ErrLocal):
