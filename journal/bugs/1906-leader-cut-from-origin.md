@@ -7,7 +7,8 @@
 **Cause.** Only the leader lists, and it handed over only for stores.
 
 **Fix.** A leader that has missed an origin for a lease asks the members how many they reach, and hands over to one that reaches more. Stores and room on disk come first, so that the lead does not go back and forth.
+Since no member may reach it, the check also calls each origin that reports, and fails if one does not answer.
 
-**Test.** `TestALeaderYieldsToOneThatReachesMoreOriginsAndCouldKeepTheLead`.
+**Test.** `TestALeaderYieldsToOneThatReachesMoreOriginsAndCouldKeepTheLead`, `TestAnOriginThatReportsAndDoesNotAnswerIsAProblem`.
 
-**Cost.** Three calls to each origin in a lease. Optional fields; an older member is never chosen.
+**Cost.** Three calls to each origin in a lease, and one in each check. Optional fields; an older member is never chosen.

@@ -3,6 +3,7 @@ package matchmaker
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -75,6 +76,24 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState, r reading
 		found.group.Members[i].Healthy = m.Healthy && found.abstaining[m.Name] == ""
 	}
 	return found
+}
+
+// unreachedOrigins finds those that report to this member, and yet do not answer it.
+func (o *overview) unreachedOrigins(ctx context.Context, nodes []*api.NodeState) []problem {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	problems := make([]problem, len(nodes))
+	var calls sync.WaitGroup
+	for i, n := range nodes {
+		calls.Go(func() {
+			if origin := n.GetNode(); n.GetUp() && origin.GetRole() == api.Role_ROLE_ORIGIN && !answers(ctx, o.origins, origin.GetAddress()) {
+				text := fmt.Sprintf("the leader cannot reach origin %s at %s, so no folder can be listed", origin.GetName(), origin.GetAddress())
+				problems[i] = problem{check: checkServer, text: text}
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(problems, func(p problem) bool { return p.text == "" })
 }
 
 func votes(group replica.Status, name string) bool {

@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	path, h = users.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &userapi.Stranded{Service: users}
-	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor, stranded: stranded.Problem}
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem}
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)

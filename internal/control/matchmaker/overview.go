@@ -20,6 +20,7 @@ type overview struct {
 	node    *node.Node
 	log     *replica.Replica
 	peers   http.RoundTripper
+	origins http.RoundTripper
 	auditor *auditor
 	members *registry.Service
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
@@ -65,6 +66,9 @@ func (o *overview) check(ctx context.Context, req *api.GridRequest, look func(re
 		if err = o.members.AwaitFresh(ctx, asked); err == nil {
 			problems, err = look(r)
 		}
+	}
+	if err == nil && len(problems) == 0 { // only now, since an origin that has just been killed may have a stand-in
+		problems = o.unreachedOrigins(ctx, o.members.Nodes())
 	}
 	done(problems)
 	return problems, err
