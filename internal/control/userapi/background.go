@@ -153,9 +153,12 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 	return group.Wait()
 }
 
-// checkParts refuses a job of a merge whose list of parts the log would never take.
+// checkParts refuses a job of a merge that has no parts, or a list of them that the log would never take.
 func checkParts(u *queue.Unblock) error {
 	const envelope = 1 << 10
+	if len(u.GetFiles()) == 0 && u.GetFailure() == "" {
+		return invalid("it has no parts to merge")
+	}
 	if proto.Size(u) > replica.MaxCommand-envelope {
 		return invalid("it would merge %d parts, which are too many for one job: merge with a lower --fan-in", len(u.GetFiles()))
 	}
@@ -166,7 +169,7 @@ func checkParts(u *queue.Unblock) error {
 func readMergeNodes(r pebble.Reader, task uint64) (mergeNodes []mergeNode, err error) {
 	const most = 256
 	v, err := queue.Read(r, task)
-	if err != nil {
+	if err != nil || v.Info.GetUnplanned() { // then its one job only stands for those that it may have by now
 		return nil, err
 	}
 	own, ownErr := queue.ReadChain(r, cmp.Or(v.Info.GetRetryOf(), task))
