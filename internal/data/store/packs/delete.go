@@ -46,7 +46,11 @@ func (s *Store) LastTombstone() uint64 {
 func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	for _, t := range tombstones {
 		if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
-			if err := s.update(func(c *change) ([]Object, error) { return nil, c.liftTombstones(prefix) }); err != nil {
+			err := s.update(func(c *change) ([]Object, error) {
+				s.lifted = true
+				return nil, c.liftTombstones(prefix)
+			})
+			if err != nil {
 				return err
 			}
 			continue
@@ -104,6 +108,17 @@ func (c *change) liftTombstones(prefix string) error {
 		_ = c.Delete(it.Key(), nil)
 	}
 	return it.Close()
+}
+
+// keepLifts makes lifted tombstones stay lifted, which must come before anything is stored under them.
+// After a crash an index that had them still would take the new objects for deleted ones. It needs s.mu.
+func (s *Store) keepLifts() error {
+	if !s.lifted {
+		return nil
+	}
+	err := s.index.Flush()
+	s.lifted = err != nil
+	return err
 }
 
 // drop forgets a bad copy, so that another store's can replace it. Its bytes

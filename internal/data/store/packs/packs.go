@@ -85,6 +85,7 @@ type Store struct {
 	open     *os.File // the pack that small objects go to; nil before the first and after a failed write
 	openSize int64
 	state    state
+	lifted   bool // a tombstone may be gone from the index only in memory
 	buf      []byte
 
 	objects, bytes, arriving atomic.Int64

@@ -159,6 +159,9 @@ func (s *Store) commitGroup(group []*write) error {
 	defer s.life.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if err := s.keepLifts(); err != nil {
+		return err
+	}
 	if err := s.readyPack(); err != nil {
 		return err
 	}
