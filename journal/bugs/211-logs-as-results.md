@@ -13,7 +13,7 @@ Before a live save the pilot empties the program's pipes, so the save has every 
 
 **Test.** `TestNothingIsOmittedInSilence`, `TestACutLogIsKnownWhateverTheLimitIsNow`, `TestWhatAStepPrintedGoesWithItEvenIfItHadSaved`, `TestTruncatingALogLeavesItsSnapshotsGood`.
 
-**Cost.** `get` reads each log once more, and the leader reads each that is picked as an input. A task that is merely talkative has `complete: false`. Not measured.
+**Cost.** `get` reads each log once more, and the leader [searches](1990-large-logs-cannot-be-inputs.md) each that is picked as an input. A task that is merely talkative has `complete: false`. Not measured.
 
 **Still open.** With `--save-signal` a resumed log repeats what was printed between the rename and the pilot's next look.
 `TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt` is expected to fail, and so is `known-issues/211-resumed-log-repeats-lines.py`.
@@ -22,3 +22,4 @@ Before a live save the pilot empties the program's pipes, so the save has every 
 That was exact for one thread that flushes first. But a second thread that saves ran on, and still repeated lines (1481). A program that flushes just after its rename lost a whole buffer (1482). The stop broke system calls in sound programs, and a wrong result was committed (1483). So it was taken out.
 Even a mark exactly at the rename, with no stop, would bring back 1482: only the program knows which lines its state accounts for.
 A program that renames and then flushes earlier lines, and one that renames and then prints later ones, make the same system calls, so every mark is wrong for one of them.
+Nor can a resumed run's first lines be dropped where they match the saved log's last: a program that prints the same line for each event would lose sound ones.

@@ -35,6 +35,8 @@ type output struct {
 	inSteps bool // its files lie in a folder for each step
 	stored  *api.Stored
 	files   []*api.File
+
+	oneAttempt bool // its job had no other attempt, and so no pieces
 }
 
 func readOutput(chain queue.Chain, number uint32) (*output, error) {
@@ -42,7 +44,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output()}
+	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output(), oneAttempt: len(job.Earlier) == 1}
 	if o.stored == nil {
 		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
 	}

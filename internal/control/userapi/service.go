@@ -64,6 +64,7 @@ type Service struct {
 	tombstoned wakeups
 	trees      *taskSet
 	starts     *taskSet
+	cutLogs    cutLogs
 	outputs    taskLocks
 	retries    taskLocks // by original task: see lockRetries
 }

@@ -90,6 +90,16 @@ func (c *Client) Read(ctx context.Context, capability string, stored *api.Stored
 	return err
 }
 
+// Peek returns the last bytes of one of an object's files, at most so many. They are not verified, which would take all of it.
+func (c *Client) Peek(ctx context.Context, capability string, stored *api.Stored, f parcel.File, most int64) ([]byte, error) {
+	end := make([]byte, min(most, f.Size))
+	_, err := c.fetch(ctx, capability, stored, 0, func(_ *parcel.Manifest, s *stream) error {
+		_, err := io.ReadFull(s.From(f.Offset+f.Size-int64(len(end))), end)
+		return err
+	})
+	return end, err
+}
+
 // Stream is Read without the temporary folder. Most of a large file is written before it is verified, but
 // never its last byte, so a reader that knows the length cannot take a bad file for a whole one.
 func (c *Client) Stream(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {

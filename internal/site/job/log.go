@@ -40,7 +40,7 @@ type logMark struct {
 
 func newLog(name string, spool *spool, limit int64, echo io.Writer) *log {
 	limit = cmp.Or(limit, 10e6)
-	tail := min(limit/10, 256<<10)
+	tail := min(limit/10, api.MaxLogTail)
 	return &log{name: name, spool: spool, echo: echo, headMax: limit - tail, tailMax: tail}
 }
 
