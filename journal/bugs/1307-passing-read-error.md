@@ -14,3 +14,4 @@
 
 **Still open.** An error that only the program's own read meets, as in a spell of under a second or at one weak sector that later reads well (`TestReadsThatFailOnlyBetweenTwoProbesSpoilARun`).
 No probe can close that: as with a [full disk](206-full-disk-short-output.md), the kernel tells only the caller, and the read leaves no trace.
+The kernel's own reports do not serve either: `FAN_FS_ERROR` needs `CAP_SYS_ADMIN`, and `syncfs` tells only of failed writes.

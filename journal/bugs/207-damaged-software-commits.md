@@ -6,13 +6,14 @@
 
 **Cause.** Trees were never checked again, and other files only by size and date.
 
-**Fix.** Each has a guard with checksums, which is asked after every run. It reads again what has a new ctime, and everything if that takes at most 20 ms or 2% of the run, or else as often as 2% of the time allows. A new tree takes a file from an older one only if the bytes match.
+**Fix.** Each has a guard with checksums, which is asked after every run. It reads again what has a new ctime. To find a device's change it reads everything before a run's work leaves the machine: inputs at once, and software in the background, in the run's probation, while later steps go on. Runs that end together share one read. A new tree takes a file from an older one only if the bytes match.
 
-**Test.** `TestNothingMadeFromDamagedSoftwareIsKept`, `TestNothingMadeFromARottenInputIsKept`, `TestACopyOfARottenSentFileIsNeverUsed`, `TestAGuardFindsWhatOnlyTheBytesShow`.
+**Test.** `TestNothingMadeFromDamagedSoftwareIsKept`, `TestNothingMadeFromARottenInputIsKept`, `TestACopyOfARottenSentFileIsNeverUsed`, `TestAGuardFindsWhatOnlyTheBytesShow`, `TestNothingIsKeptOfAShortRunWithRotInLargeSoftware`, `TestNothingIsKeptOfAShortRunWithRotInALargeInput`.
 
-**Cost.** One `lstat` of each file of the software after each step, up to 20 ms or 2% of each run for reading, one more read of a tree when it is unpacked, and one of each input for each job. A tester measured it with software of 60,000 files: 60 tiny jobs took 8.7 s, against 0.55 s on 0.5.0, or about 0.14 s more for each run.
+**Cost.** One `lstat` of each file of the software after each step, and one more read of a tree when it is unpacked. A tester measured that with software of 60,000 files: 60 tiny jobs took 8.7 s, against 0.55 s on 0.5.0.
+Each save and result also waits for one or two full reads of the software, and each step and save for one of its inputs. On a busy machine with four cores and all in memory, a read took about 4 s for 60,000 files of 1.2 GB in all, and 0.3 s for each GiB of one file.
+A save on notice is lost if those reads outlast the notice, and the job goes on from the one before. A program whose interval is under sixteen reads waits at each save.
 
-**Still open.** After a run that is shorter than 50 reads of its software or input, a device's change of the bytes is found only at the next full read (`TestAGuardFindsRotInLargeFilesAfterAShortRun`). A change to a job's own copy of a sent file is not found.
-Reading everything after every run would narrow that. It was measured, on a busy machine with four cores and all in memory: about 4 s after each step for 60,000 files of 1.2 GB in all, against 0.5 s now, and 0.3 s for each GiB of one file. Short steps would spend nearly all their time on it, so it was not kept. Doing it once for each job would not do, since the steps have been saved by then.
+**Not covered.** A change to a job's own copy of a sent file, and a device that answers wrongly only once.
 
-**Why no reading can close it.** The program's read and the pilot's are two reads, and a device may answer only the first wrongly. The check would have to lie in the program's own read path: in fs-verity or dm-verity, which the machine's owner must set up, or in FUSE, which many sites forbid.
+**Why no reading can find the last.** The program's read and the pilot's are two reads, and a device may answer only the first wrongly. The check would have to lie in the program's own read path: in fs-verity or dm-verity, which the machine's owner must set up, or in FUSE, which many sites forbid.

@@ -131,8 +131,11 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	if err == nil && a.opts.Ended != nil {
 		a.opts.Ended()
 	}
-	if _, judged := errors.AsType[*failure](err); (err == nil || judged) && outcomeOf(err) != api.Outcome_OUTCOME_RECLAIMED && a.probation.wait() != nil {
-		err, report.Part = errSignalled, nil
+	if _, judged := errors.AsType[*failure](err); (err == nil || judged) && outcomeOf(err) != api.Outcome_OUTCOME_RECLAIMED {
+		if doubt := a.probation.wait(context.WithoutCancel(ctx)); doubt != nil {
+			err, report.Part = doubt, nil
+			a.runner.disk.note(err)
+		}
 	}
 	if err == nil {
 		report.Skipped = a.leftOut()

@@ -26,8 +26,10 @@ const quickRead = 20 * time.Millisecond
 
 // A guard tells whether files that stay on the machine from job to job are still what was verified. Any write through
 // the file system changes a file's ctime, which cannot be set back, and such a file is read again. A failing device changes
-// nothing but the bytes, so all are read again after each run, or for short runs as often as 2% of the time allows. It is safe for concurrent use.
+// nothing but the bytes, so all are read again before a run's work leaves the machine. It is safe for concurrent use.
 type guard struct {
+	reading sync.Mutex // held by readSince, which must not hold up a check
+
 	mu       sync.Mutex
 	files    []guarded
 	err      error         // never cleared
@@ -124,10 +126,16 @@ func (f *guarded) check(reread bool) error {
 		sums, err = f.read(f.sums)
 		same = err == nil && slices.Equal(sums, f.sums)
 	}
-	switch {
-	case same:
+	if same {
 		f.changed = ctime(info)
 		return nil
+	}
+	return f.fault(err)
+}
+
+// fault is the error for a file that is not as it was, or could not be read.
+func (f *guarded) fault(err error) error {
+	switch {
 	case diskFault(err):
 		return fmt.Errorf("%w: %w", err, errDamaged) // the cause counts against other runs too
 	case machineFault(err):
@@ -148,6 +156,36 @@ func (g *guard) check(work time.Duration) error {
 		return g.look(true)
 	}
 	return g.lookSince(asked)
+}
+
+// readSince fails if any bytes had changed by t. It reads them all, unless that has been begun since. There need be no guard.
+func (g *guard) readSince(t time.Time) error {
+	if g == nil {
+		return nil
+	}
+	g.reading.Lock()
+	defer g.reading.Unlock()
+	g.mu.Lock()
+	read, err := g.read, g.err
+	g.mu.Unlock()
+	if err != nil || read.After(t) {
+		return err
+	}
+	began := time.Now()
+	err = filetree.InFolders(context.Background(), len(g.files), func(i int) error {
+		f := &g.files[i]
+		if sums, err := f.read(f.sums); err != nil || !slices.Equal(sums, f.sums) {
+			return f.fault(err)
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.err, g.read, g.readTook = cmp.Or(g.err, err), began, time.Since(began)
+	return g.err
 }
 
 // glance is check for a job that will check again before its work is taken, so a recent look will do.
@@ -191,15 +229,30 @@ func (g *guard) look(reread bool) error {
 
 // checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
 func (a *Attempt) checkFiles(work time.Duration) error {
-	var first error
-	for _, it := range a.held {
-		if it == a.bundle {
-			continue // the program has a copy, which was checked when it was made
+	err := checkItems(a.held, a.bundle, func(g *guard) error { return g.check(work) })
+	return cmp.Or(err, intact(a.shown...), a.inputs.check())
+}
+
+// rereadLater returns a function that fails if the bytes of the attempt's software or image have changed by now.
+// They stay on the machine until it has been called, which it must be once.
+func (a *Attempt) rereadLater() func() error {
+	held, bundle, now := holdAgain(a.held), a.bundle, time.Now()
+	return func() error {
+		defer release(held)
+		return checkItems(held, bundle, func(g *guard) error { return g.readSince(now) })
+	}
+}
+
+// checkItems passes over the bundle: the program has a copy, which was checked when it was made.
+func checkItems(items []*item, bundle *item, check func(*guard) error) (first error) {
+	for _, it := range items {
+		if it == bundle {
+			continue
 		}
-		if err := it.guard.check(work); err != nil {
+		if err := check(it.guard); err != nil {
 			it.spoil()
 			first = cmp.Or(first, err)
 		}
 	}
-	return cmp.Or(first, intact(a.shown...), a.inputs.check(work))
+	return first
 }

@@ -90,14 +90,45 @@ func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
 	}
 }
 
-func TestAGuardFindsRotInLargeFilesAfterAShortRun(t *testing.T) {
-	g := rottenTree(t)
-	g.readTook = time.Minute
-	if err := g.check(time.Second); err == nil {
-		t.Skip("expected failure: they are not read again so soon")
-	} else if !errors.Is(err, errDamaged) {
-		t.Error(err)
+// hideRot rots a guard's files of one size as a device would, and has it think that they take long to read.
+func hideRot(g *guard, size int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.read, g.readTook = time.Now(), time.Minute
+	for i := range g.files {
+		if f := &g.files[i]; f.mode.IsRegular() && f.size == size && rot(f.path) == nil {
+			info, _ := os.Stat(f.path)
+			f.changed = ctime(info)
+		}
 	}
+}
+
+func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
+	for name, slices := range map[string]uint32{"result": 0, "save": 2} {
+		t.Run(name, func(t *testing.T) {
+			r := newRotting(t)
+			if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+				t.Skip(err)
+			}
+			b := shell(`[ $1 = 0 ] || exec sleep 20; `+pause+"cat /opt/env/table", "0")
+			if b.Program.Slices = slices; slices > 0 {
+				b.Program.Command[4] = "{slice}"
+			}
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+			r.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.held[0].guard, 13) }).ends(machineAtFault, errDamaged.Error())
+			if r.saved != nil {
+				t.Error("a step was saved")
+			}
+			b.Program.Command, b.Program.Slices = []string{"cat", "/opt/env/table"}, 0
+			r.run(b).gives(map[string]string{"stdout": "thirteen long"})
+		})
+	}
+}
+
+func TestNothingIsKeptOfAShortRunWithRotInALargeInput(t *testing.T) {
+	m, b := newMachine(t), shell(pause, "{input}")
+	b.Inputs = []*api.Input{m.input("a", "thirteen long")}
+	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
 }
 
 func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"time"
 
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
@@ -144,10 +143,10 @@ func (in *inputs) stamps(step int) (stamps []stamp) {
 }
 
 // check fails if a file that is in the sandbox has changed on this machine.
-func (in *inputs) check(work time.Duration) error {
+func (in *inputs) check() error {
 	for i := in.needed; i < in.ordered; i++ {
 		if s := &in.staged[i]; s.stamp.path != "" {
-			if err := s.file.check(work); err != nil {
+			if err := s.file.check(); err != nil {
 				return err
 			}
 		}

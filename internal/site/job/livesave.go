@@ -99,6 +99,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		l.a.spool.drop([]file{state})
 		return false, statErr
 	}
+	l.a.startProbation(false)
 	if err := cmp.Or(err, l.record.check(false)); err != nil {
 		return false, err
 	}
@@ -106,7 +107,6 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
 	l.a.box.Flush() // a resumed program will not print again what came before the rename
-	l.a.startProbation(false)
 	l.a.advance([]file{state}, position)
 	return true, nil
 }

@@ -62,32 +62,42 @@ func (a *Attempt) signalSpoils(spared bool) func() bool {
 	return func() bool { return signalled() && (!spared || !box.OnlyTerminated() || !a.opts.Notice.comesSoon()) }
 }
 
-// A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too.
-// Later runs go on meanwhile, but nothing that holds its work leaves the machine.
+// A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too,
+// and its software has been read again. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
 type probation struct {
-	over   chan struct{}
-	failed bool
+	over chan struct{}
+	long bool // it may be, since there is software to read
+	err  error
 }
 
 // startProbation follows a run's end or a live save. It takes in those before.
 func (a *Attempt) startProbation(spared bool) {
-	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{})}
+	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{}), long: a.b.GetImage() != nil || a.b.GetSoftware() != nil}
 	a.probation = p
+	reread := a.rereadLater()
 	time.AfterFunc(sandbox.SignalSkew, func() {
-		p.failed = signalled() || earlier.wait() != nil
+		if signalled() {
+			p.err = errSignalled
+		}
+		p.err = cmp.Or(p.err, reread(), earlier.wait(context.Background()))
 		close(p.over)
 	})
 }
 
-// wait returns errSignalled if the work must not be kept. There need be no probation.
-func (p *probation) wait() error {
+// wait returns why the work must not be kept, if it must not. ctx ends only a long wait. There need be no probation.
+func (p *probation) wait(ctx context.Context) error {
 	if p == nil {
 		return nil
 	}
-	if <-p.over; p.failed {
-		return errSignalled
+	if !p.long {
+		ctx = context.WithoutCancel(ctx)
 	}
-	return nil
+	select {
+	case <-p.over:
+		return p.err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // killedFromOutside reports whether a program died as it would of a batch system's signal.

@@ -103,7 +103,7 @@ func (s *saver) send() {
 	const mostFailures = 10 // of a save that the job does not wait for; the next may have better luck
 	failures := 0
 	for current := s.next(nil); current != nil; current = s.next(current) {
-		if err := current.probation.wait(); err != nil {
+		if err := current.probation.wait(s.ctx); err != nil {
 			s.abort(err) // every later save holds the same work
 			current = nil
 			continue

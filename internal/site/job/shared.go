@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -120,8 +121,9 @@ func (f *sharedFile) spoilt() bool {
 }
 
 // check fails if the file, which has arrived, is no longer what did. The next job then fetches it anew.
-func (f *sharedFile) check(work time.Duration) error {
-	err := f.guard.check(work)
+func (f *sharedFile) check() error {
+	now := time.Now()
+	err := cmp.Or(f.guard.check(0), f.guard.readSince(now))
 	if errors.Is(err, errDamaged) {
 		f.damaged.Store(true)
 	}

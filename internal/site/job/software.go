@@ -216,6 +216,16 @@ func (s *software) hold(key string) *item {
 	return it
 }
 
+// holdAgain returns items that the caller holds, to be released once more.
+func holdAgain(items []*item) []*item {
+	for _, it := range items {
+		it.home.mu.Lock()
+		it.users++
+		it.home.mu.Unlock()
+	}
+	return slices.Clone(items)
+}
+
 // spoil has the next job fetch a damaged item anew.
 func (it *item) spoil() {
 	it.home.mu.Lock()
