@@ -6,7 +6,7 @@
 
 **Cause.** The fix of 1604 compared every argument of a function that sets anything, and ROOT's settings always.
 
-**Fix.** Only the arguments that reach the setting count, ROOT counts if sent code uses it, and settings of display and search paths do not.
+**Fix.** Only the arguments that reach the setting count, ROOT counts if sent code uses it, and print options do not. Search paths count again since 2061.
 
 **Test.** `test_a_change_that_reaches_no_setting_in_use_is_accepted`.
 

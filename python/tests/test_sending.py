@@ -1,5 +1,6 @@
 """A function gives in a process that lacks the user's files what it gives at home."""
 
+import contextlib
 import os
 import shutil
 import subprocess
@@ -265,8 +266,24 @@ def at_home(folder, script, **env):
         (folder / "home" / name).parent.mkdir(parents=True, exist_ok=True)
         (folder / "home" / name).write_text(text)
     printed = python(folder / "home", f"import sys\nsys.path.append('{folder}/home/site-packages')\n{script}", **env)
-    shutil.rmtree(folder / "home")
+    shutil.rmtree(folder / "hidden", ignore_errors=True)
+    (folder / "home").rename(folder / "hidden")
     return printed
+
+
+def in_job(folder, script=RUN, inside=".", **env):
+    """Return what a job prints, or the reason if result() would refuse it once the hidden home is back."""
+    result, home, hidden = folder / "result", folder / "home", folder / "hidden"
+    got = python(folder / inside, script + NOTE % result, **env)
+    if not result.exists():
+        return got
+    (reader := results.Reader(result.read_bytes(), {})).load()
+    result.unlink()
+    with contextlib.ExitStack() as afterwards:
+        if hidden.exists():
+            shutil.rmtree(home, ignore_errors=True)  # the job may have written there
+            afterwards.callback(hidden.rename(home).rename, hidden)
+        return lacking.complaint(reader.lacks()) or got
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -276,7 +293,7 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
         expected = at_home(tmp_path, CASES[name] + SEND + "print(fn())", PYTHONHASHSEED=seed)
         sent.add((tmp_path / "sent").read_bytes())
     assert "Error" not in expected
-    assert python(tmp_path, RUN) == expected
+    assert in_job(tmp_path) == expected
     assert len(sent) == 1
 
 
@@ -308,7 +325,7 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
 )
 def test_using_what_could_not_come_fails_by_name(tmp_path, script, message):
     assert at_home(tmp_path, script + SEND) == ""
-    assert message in python(tmp_path, RUN)
+    assert message in in_job(tmp_path)
 
 
 def test_threads_may_send_at_once(tmp_path):
@@ -335,19 +352,19 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
 )
 def test_an_imported_random_function_does_not_make_jobs_alike(tmp_path, script):
     at_home(tmp_path, script + SEND)
-    assert float(python(tmp_path, RUN)) != float(python(tmp_path, RUN))
+    assert float(in_job(tmp_path)) != float(in_job(tmp_path))
 
 
 @pytest.mark.parametrize("bits", ["PCG64", "PCG64DXSM", "Philox"])
 def test_a_generator_whose_state_was_set_keeps_it(tmp_path, bits):
     script = f"import numpy as np\nfn = np.random.Generator(np.random.{bits}(1).jumped()).random"
     expected = at_home(tmp_path, script + SEND + "print(fn())")
-    assert float(python(tmp_path, RUN)) == float(expected)
+    assert float(in_job(tmp_path)) == float(expected)
 
 
 def test_an_import_leaves_the_job_in_its_folder(tmp_path):
     at_home(tmp_path, "import os\nhome = os.getcwd()\nfrom wanders import one as fn\nos.chdir(home)" + SEND)
-    assert python(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
+    assert in_job(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
 
 
 def with_files(folder, script, files, sent, shared=False, send=SEND):
@@ -364,16 +381,11 @@ def with_files(folder, script, files, sent, shared=False, send=SEND):
     assert "Error" not in expected
     if not shared:
         (folder / "home").rename(folder / "hidden")
-    result = folder / "result"
-    got = python(folder / "job", "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN + NOTE % result)
+    got = in_job(folder, "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN, "job")
     if not shared:
         shutil.rmtree(folder / "home", ignore_errors=True)  # the job may have written there
         (folder / "hidden").rename(folder / "home")
-    if not result.exists():
-        return expected, got
-    (reader := results.Reader(result.read_bytes(), {})).load()
-    result.unlink()
-    return expected, lacking.complaint(reader.lacks()) or got
+    return expected, got
 
 
 LATE = "import {0}\ndef fn():\n    import {0}\n    return {0}.fn()"
@@ -390,7 +402,7 @@ def test_paths_follow_a_module_that_was_sent(tmp_path):
     expected = at_home(tmp_path, "from tables import fn" + send + "print(fn())")
     for name in ("tables.py", "gain.txt"):
         (tmp_path / name).write_text(FILES[name])
-    assert python(tmp_path, RUN) == expected == "(True, '7', '7')\n"
+    assert in_job(tmp_path) == expected == "(True, '7', '7')\n"
 
 
 def test_paths_follow_a_file_that_was_sent(tmp_path):
@@ -400,7 +412,7 @@ def test_paths_follow_a_file_that_was_sent(tmp_path):
     script = f"open('mine.py', 'w').write({module!r})\nimport mine\nfn = lambda: open(mine.TABLE).read()"
     at_home(tmp_path, script + SEND.replace("[]", "['gain.txt']"))
     (tmp_path / "gain.txt").write_text("7")
-    assert python(tmp_path, RUN) == "7\n"
+    assert in_job(tmp_path) == "7\n"
 
 
 def test_paths_follow_a_sent_module_that_the_function_imports(tmp_path):
@@ -509,13 +521,13 @@ def test_a_job_does_not_stay_in_an_empty_namesake_of_the_callers_folder(tmp_path
     at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND)
     (tmp_path / "home").mkdir()
     (tmp_path / "gain.txt").write_text("7")
-    assert python(tmp_path, RUN) == "True\n"
+    assert in_job(tmp_path) == "True\n"
 
 
 def test_cpp_that_is_joined_from_a_set_is_accepted(tmp_path):
     module = "CODE, Declare = ';'.join(set('abcdefgh')), len\nDeclare(CODE)\ndef fn(): return 1\n"
     at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND, PYTHONHASHSEED="1")
-    assert python(tmp_path, RUN, PYTHONHASHSEED="0") == "1\n"
+    assert in_job(tmp_path, PYTHONHASHSEED="0") == "1\n"
 
 
 def test_what_is_installed_on_the_path_is_not_own(tmp_path):
@@ -526,14 +538,14 @@ def test_what_is_installed_on_the_path_is_not_own(tmp_path):
 
 def test_a_seed_at_a_modules_top_does_not_make_jobs_alike(tmp_path):
     at_home(tmp_path, "from toys import draw as fn" + SEND)
-    assert float(python(tmp_path, RUN)) != float(python(tmp_path, RUN))
+    assert float(in_job(tmp_path)) != float(in_job(tmp_path))
 
 
 def test_a_module_that_was_sent_finds_the_files_beside_it(tmp_path):
     at_home(tmp_path, "import pkg\nfn = lambda: pkg.__file__" + SEND)
     (tmp_path / "pkg").mkdir()
     (tmp_path / "pkg/__init__.py").write_text(FILES["pkg/__init__.py"])
-    assert python(tmp_path, RUN) == "pkg/__init__.py\n"
+    assert in_job(tmp_path) == "pkg/__init__.py\n"
 
 
 def test_compiled_files_do_not_change_what_is_sent(tmp_path):
@@ -553,7 +565,7 @@ def test_what_only_another_function_reads_stays_at_home(tmp_path):
 
 def test_a_hook_has_a_computed_setting_though_its_module_is_not_held(tmp_path):
     at_home(tmp_path, "from quiet import at_home as fn" + SEND)
-    assert python(tmp_path, RUN) == "False\n"
+    assert in_job(tmp_path) == "False\n"
 
 
 def test_an_import_that_gave_a_package_another_value_is_noticed(tmp_path):
@@ -562,4 +574,4 @@ def test_an_import_that_gave_a_package_another_value_is_noticed(tmp_path):
         f"open('mine.py', 'w').write({module!r})\nimport decimal, mine\nfn = lambda: mine and decimal.Decimal(1) / 3"
     )
     expected = at_home(tmp_path, script + SEND + "print(fn())")
-    assert (got := python(tmp_path, RUN)) == expected or "RuntimeError" in got
+    assert (got := in_job(tmp_path)) == expected or "RuntimeError" in got

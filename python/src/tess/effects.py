@@ -11,8 +11,8 @@ _COMPILERS = {_SETTING, "Declare", "ProcessLine", "ProcessLineSync", "ProcessLin
 _ROOT = {"ROOT", "cppyy"}
 # What is handed to these belongs to one process, and a job has its own.
 _PER_PROCESS = {"atexit", "builtins", "logging", "os", "random", "sys", "warnings"}
-# Nor do the settings with these in their names change what is computed. Search paths are each machine's own.
-_IDLE_SETTINGS = "random|thread|implicitmt|setbatch|gstyle|errorignorelevel|printoptions|includepath|dynamicpath"
+# Nor do the settings with these in their names change what is computed.
+_IDLE_SETTINGS = "random|thread|implicitmt|setbatch|errorignorelevel|printoptions"
 _PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
@@ -136,18 +136,50 @@ def _guards(test: ast.If, compilers: set[str]) -> bool:
     return leaves or not _words(test).isdisjoint(compilers)
 
 
-def _ledgers(tree: ast.Module, function: _Function, compilers: set[str]) -> set[str]:
+def _rebound(function: _Function) -> set[str]:
+    names = {name for node in ast.walk(function) if isinstance(node, ast.Global) for name in node.names}
+    return names.intersection(_stored(function))
+
+
+def _ledgers(tree: ast.Module, function: _Function, guards: list[ast.If]) -> set[str]:
     """Return the globals that one function alone has, and only tests and adds to, as a set of what it has declared."""
-    nodes = list(ast.walk(function))
-    guards = [node for node in nodes if isinstance(node, ast.If) and _guards(node, compilers)]
+    nodes, flags = list(ast.walk(function)), _rebound(function)
     tested = [n for node in guards for n in ast.walk(node.test) if isinstance(n, ast.Name)]
     changed = [name for node in nodes for name in _changed(node)]
-    flags = {name for node in nodes if isinstance(node, ast.Global) for name in node.names}
     changed += [n for n in nodes if isinstance(n, ast.Name) and n.id in flags and isinstance(n.ctx, ast.Store)]
+    made = [node for node in tree.body if isinstance(node, ast.Assign | ast.AnnAssign)]
+    false = {name for node in made if getattr(node.value, "value", None) is False for name in _stored(node)}
+    answers = [n.value for n in nodes if isinstance(n, ast.Return) and isinstance(n.value, ast.Name)]
     uses = Counter(n.id for n in ast.walk(tree) if isinstance(n, ast.Name))
-    uses.subtract(n.id for n in (*tested, *changed))
-    made = {name for node in tree.body if isinstance(node, ast.Assign | ast.AnnAssign) for name in _stored(node)}
-    return {name for name in made & {n.id for n in tested} & {n.id for n in changed} if uses[name] == 1}
+    uses.subtract(n.id for n in (*tested, *changed, *(n for n in answers if n.id in false)))
+    names = {name for node in made for name in _stored(node)}
+    return {name for name in names & {n.id for n in tested} & {n.id for n in changed} if uses[name] == 1}
+
+
+def _guarded(function: _Function, compilers: set[str]) -> Iterator[tuple[ast.If, list[ast.stmt]]]:
+    """Yield each if that decides whether a function sets a package up, with all the statements that it decides on."""
+    for guard in (node for node in ast.walk(function) if isinstance(node, ast.If)):
+        decided = [*guard.body, *guard.orelse]
+        if isinstance(guard.body[-1], ast.Return):
+            last = guard.end_lineno or 0
+            decided += [node for node in ast.walk(function) if isinstance(node, ast.stmt) and node.lineno > last]
+        if any(_words(node) & compilers for node in decided):
+            yield guard, decided
+
+
+def _only_sets_up(statement: ast.stmt, flags: set[str], packages: set[str]) -> bool:
+    """Tell a statement that a job can run again, since it changes nothing that was sent and computes no answer."""
+    match statement:
+        case ast.Import() | ast.ImportFrom() | ast.Pass() | ast.Raise():
+            return True
+        case ast.Return(value=value):
+            return value is None or ast.unparse(value) in ("None", "True", *flags)
+        case ast.If() | ast.For():
+            return all(_only_sets_up(node, flags, packages) for node in (*statement.body, *statement.orelse))
+        case ast.Assign(targets=[ast.Name(id=name)]):
+            return name in flags
+    roots = {name.id for name in _changed(statement)}
+    return bool(roots) and roots <= {*flags, *packages, *_COMPILERS, "print"}
 
 
 def _callers(words: set[str], calls: list[tuple[str, set[str]]]) -> set[str]:
@@ -167,7 +199,8 @@ class Effects:
         self._functions = [(module, *named) for module, tree in self._trees.items() for named in _functions(tree)]
         self._hooks: set[tuple[str, str, str]] = set()
         self._forget_installed_functions()
-        used = (used | _ROOT if used & _ROOT else used) - {name.partition(".")[0] for name in texts}
+        self._own = {name.partition(".")[0] for name in texts}
+        used = (used | _ROOT if used & _ROOT else used) - self._own
         for module, tree in self._trees.items():
             _name_bases(tree)
             self._mark_changes(module, used)
@@ -176,15 +209,52 @@ class Effects:
         self._aliases = list(_aliases(self._nodes()))
         calls += [(alias, {word}) for alias, word in self._aliases]
         self._compilers, self._declarers = _callers(_COMPILERS, calls), _callers(_COMPILERS - {_SETTING}, calls)
-        self.ledgers = {
-            (module, ledger)
-            for module, name, node in self._functions
-            if name in self._declarers
-            for ledger in _ledgers(self._trees[module], node, self._declarers)
+        self.ledgers: set[tuple[str, str]] = set()
+        """The globals in which a function notes what it has declared or set. They are true of one process only."""
+        self.latches: set[tuple[str, str]] = set()
+        """The like, where the function does more than that. A job can neither run it again nor skip it."""
+        for module, name, node in self._functions:
+            if name in self._compilers:
+                self._find_flags(module, node, name in self._declarers)
+        needed = self._compilers if used & _ROOT else _callers({_SETTING}, calls)
+        self.set_up_by = {
+            module: max((n.end_lineno or 0 for n in _top(tree) if _words(_as_run(n)) & needed), default=0)
+            for module, tree in self._trees.items()
         }
-        """The globals in which a function notes what it has declared. They are true of one process only."""
+        """By module, the last line at which its import sets up a package that is used."""
         self._forget_idle_arguments()
         self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
+
+    def _find_flags(self, module: str, function: _Function, declares: bool) -> None:
+        tree = self._trees[module]
+        guards = [node for node in ast.walk(function) if isinstance(node, ast.If) and _guards(node, self._declarers)]
+        ledgers = _ledgers(tree, function, guards) if declares else set()
+        guarded = list(_guarded(function, self._compilers))
+        private = _ledgers(tree, function, [guard for guard, _ in guarded])
+        packages = {word for word, package in _packages(tree).items() if package not in self._own}
+        parameters = {node.arg for node in ast.walk(function.args) if isinstance(node, ast.arg)}
+        latches: set[str] = set()
+        for guard, decided in guarded:
+            tested = _words(guard.test)
+            is_plain = all(
+                _only_sets_up(node, private & tested, packages) and not _words(node) & parameters - tested
+                for node in decided
+            )
+            latches |= tested & (_rebound(function) - private if is_plain else _rebound(function) | private)
+        ledgers |= private - latches
+        self.ledgers |= {(module, name) for name in ledgers}
+        self.latches |= {(module, name) for name in latches - ledgers}
+
+    def unordered_globals(self) -> set[str]:
+        """Return the names of those that may be made from a set, so that the order of their keys is a process's own."""
+        made: list[tuple[str, set[str]]] = []
+        for tree in self._trees.values():
+            for node in tree.body:
+                has_set = any(isinstance(n, ast.Set | ast.SetComp) for n in ast.walk(node))
+                names = [*_stored(node), *(name.id for n in ast.walk(node) for name in _changed(n))]
+                names = [node.name] if isinstance(node, (*_FUNCTIONS, ast.ClassDef)) else names
+                made += [(name, {"set"} if has_set else _words(node)) for name in names if name != _SETTING]
+        return _callers({"set", "frozenset"}, made + [(alias, {word}) for alias, word in self._aliases])
 
     def hooks(self, attributes: set[str]) -> set[tuple[str, str]]:
         """Return the own functions, and the lambdas' globals, that imports put in those attributes of packages."""
@@ -268,11 +338,7 @@ class Effects:
 
     def _compiling(self, module: str) -> list[tuple[str, ast.AST]]:
         """Return the parts of the sources, each with its module, that decide what C++ a module's import compiles."""
-        body = [node for node in self._trees[module].body if not _is_main_guard(node)]
-        found = [
-            (module, part)
-            for part in _parts((_as_run(n) for n in body if not isinstance(n, _FUNCTIONS)), self._compilers)
-        ]
+        found = [(module, part) for part in _parts(map(_as_run, _top(self._trees[module])), self._compilers)]
         waiting = list(self._functions)
         for _, part in found:  # it grows
             words = _words(part)
@@ -370,6 +436,11 @@ class Effects:
             found += [value for names, value in bindings if names & words]
             bindings = [(names, value) for names, value in bindings if not names & words]
         return {text for node in found for text in _texts(node)}
+
+
+def _top(tree: ast.Module) -> list[ast.stmt]:
+    """Return the statements that an import runs."""
+    return [node for node in tree.body if not _is_main_guard(node) and not isinstance(node, _FUNCTIONS)]
 
 
 def _as_run(node: ast.stmt) -> ast.stmt:

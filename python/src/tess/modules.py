@@ -146,6 +146,8 @@ class Importer(MetaPathFinder, Loader):
     def __init__(self, sources: dict[str, Source], joined: dict[str, dict[str, str]]) -> None:
         self._sources = sources
         self._joined = joined
+        self.stopped: dict[str, tuple[int, BaseException]] = {}
+        """By module, the line at which its import raised, and what."""
         self.copies = {name: copy for name in sources if (copy := self._copy(name))}
 
     def _places(self, name: str) -> list[str]:
@@ -180,6 +182,8 @@ class Importer(MetaPathFinder, Loader):
         except (Exception, SystemExit) as error:
             if not source.imported:
                 raise
+            trace = error.__traceback__ and error.__traceback__.tb_next
+            self.stopped[module.__name__] = trace.tb_lineno if trace else 0, error
             # As when it reads a file at home. Every value that it made there is sent all the same.
             print(
                 f"tess: {module.__name__} has the caller's globals, but its import here stopped at {error!r}",

@@ -18,7 +18,7 @@ from tess.absent import Absent, Label, Unsendable, absent_for, installed_module
 from tess.modules import globals_of
 from tess.paths import Folders
 from tess.pickler import Pickler, begin_class
-from tess.reach import Reach
+from tess.reach import Reach, is_plain
 from tess.reducers import set_attributes
 from tess.view import View
 
@@ -111,16 +111,17 @@ def _supersede(module: str, made: Any, sent: object) -> None:
         set_attributes(made, {name: getattr(sent, name) for name in ("__defaults__", "__kwdefaults__")})
 
 
-def _same(made: Any, sent: Any, folders: Folders, withheld: dict[int, tuple[str, object]]) -> bool:
+def _same(made: Any, sent: Any, folders: Folders, withheld: dict[int, tuple[str, object]], ordered: bool) -> bool:
     sent = sent.value if type(sent) is Label else sent
     if id(sent) in withheld:
         return withheld[id(sent)][0] in folders.at_home(str(made))
     if type(made) is type(sent) and type(made) in (str, PosixPath):
         return not folders.at_home(str(made)).isdisjoint(folders.at_home(str(sent)))
     if type(made) is type(sent) and type(made) in (list, tuple) and len(made) == len(sent):
-        return all(_same(*pair, folders, withheld) for pair in zip(made, sent, strict=True))
+        return all(_same(*pair, folders, withheld, ordered) for pair in zip(made, sent, strict=True))
     if type(made) is type(sent) is dict and made.keys() == sent.keys():
-        return all(_same(made[key], sent[key], folders, withheld) for key in made)
+        is_reordered = ordered and list(made) != list(sent)
+        return not is_reordered and all(_same(made[key], sent[key], folders, withheld, ordered) for key in made)
     with suppress(Exception):  # from any class's __eq__, as an array's
         if (type(made) is type(sent) or type(made) in (set, frozenset)) and made == sent:
             return True
@@ -137,8 +138,8 @@ def _look_up(values: dict[tuple[str, str], Any], name: str, key: str, *attribute
     return getattr(value, attribute[0], None) if attribute else value
 
 
-def _matches(made: object, digest: str | None, folders: Folders) -> bool:
-    return not digest or any(digests.of(made, spell) == digest for spell in folders.spellings())
+def _matches(made: object, digest: str | None, folders: Folders, ordered: bool = True) -> bool:
+    return not digest or any(digests.of(made, spell, ordered) == digest for spell in folders.spellings())
 
 
 def _differs(names: tuple[str, ...]) -> NoReturn:
@@ -154,6 +155,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     unpickler = _Unpickler(data)
     sources, imported, working, environment = unpickler.load()
     script, late, compiled, ledgers, joined, needed, count = unpickler.load()
+    latches, set_up_by, unordered = unpickler.load()
     send, is_native, locates, compared, variables = unpickler.load()
     unpickler.is_ambiguous, unpickler.is_native = locates, is_native
     view = View()  # before an import binds a function that it replaces
@@ -168,7 +170,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     made = {names: item for names, item in _import(imported, environment, folders).items() if names not in ledgers}
     declared = {names: _look_up(made, *names) for names in compiled if names[:2] in made}
     for names in sorted(declared.keys() & compared.keys()):
-        if not _matches(declared.pop(names), compared[names], folders):
+        if not _matches(declared.pop(names), compared[names], folders, names not in unordered):
             _differs(names)
     for name in unset:
         if not _matches(os.environ.get(name), variables[name], folders):
@@ -202,13 +204,26 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     for names, item in declared.items():
         kind = type(theirs := sent[names[:2]])
         is_known = id(theirs) in unpickler.withheld or kind is Label or not issubclass(kind, Absent)
-        if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld):
+        if is_known and not _same(item, _look_up(sent, *names), folders, unpickler.withheld, names not in unordered):
             _differs(names)
     for name, text in lacking:
         raise RuntimeError(
             f"the file {text} decides what the import of {name} gives to C++ or to a package, and the job has "
             "another or none: put it in send=, with the module if it is found beside that"
         )
+    for name, (line, error) in importer.stopped.items():
+        if line <= set_up_by[name]:
+            raise RuntimeError(
+                f"the import of {name} stopped in the job at line {line}, before it had set up a package that the "
+                f"functions use, with {error!r}: put what it reads in send= or env=, and open a file by its "
+                "relative name, or beside a module that is sent too"
+            ) from error
+    for names in sorted(made.keys() & latches):
+        if is_plain(made[names]) and not _same(made[names], sent[names], folders, unpickler.withheld, False):
+            raise RuntimeError(
+                f"{'.'.join(names)} says that a package has been set up, which is true only where tess.map was "
+                "called: put it back to its first value, or make the settings in a function with functools.cache"
+            )
     adopted = set(map(id, unpickler.adopter.classes.values()))
     for (name, key), item in made.items():
         if id(item) not in adopted:

@@ -63,6 +63,9 @@ class _Load:
     environment: dict[str, str] = field(default_factory=dict)
     script: list[str] = field(default_factory=list)  # its globals, if code has it as the module __main__
     ledgers: list[tuple[str, str]] = field(default_factory=list)  # the globals that say what a process has declared
+    latches: list[tuple[str, str]] = field(default_factory=list)  # see Effects
+    set_up_by: dict[str, int] = field(default_factory=dict)  # see Effects
+    unordered: list[tuple[str, ...]] = field(default_factory=list)  # those of `compiled` that a set may have ordered
     joined: dict[str, dict[str, str]] = field(default_factory=dict)  # by module, the C++ that a set may have ordered
     needed: dict[tuple[str, str], str] = field(default_factory=dict)  # see _needed
     is_native: bool = False  # whether sent code may open a file without Python
@@ -150,6 +153,9 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
             load.compared[name, key, *attribute] = functools.reduce(getattr, (key, *attribute), own[name])
     load.late = _with_imports(reach.imports, load.sources)
     load.ledgers, load.needed = sorted(effects.ledgers), dict(_needed(effects, load.sources))
+    load.latches, load.set_up_by = sorted(effects.latches & reach.globals), dict(sorted(effects.set_up_by.items()))
+    unordered = effects.unordered_globals()
+    load.unordered = [names for names in load.compiled if names[1] in unordered]
     for name, key in cpp.joined_globals():
         if type(text := load.values.get((name, key))) is str:
             load.joined.setdefault(name, {})[key] = text
@@ -172,7 +178,7 @@ def _folder(load: _Load) -> str | None:
     values = [*load.values.values(), *load.compared.values()]
     texts = (str(leaf) for leaf in written.leaves(values, 4) if type(leaf) in (str, PosixPath))
     may_change = any("chdir" in source.text for source in load.sources.values())
-    return folder if may_change or any(folder + "/" in text for text in texts) else None
+    return folder if may_change or any(folder + "/" in text + "/" for text in texts) else None
 
 
 def _sent(send: Sequence[str]) -> dict[str, str]:
@@ -201,7 +207,8 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False) -> 
         pickler = Pickler(out, own, Reach(), repeatable)
         pickler.dump((dict(sorted(sources.items())), imported, _folder(load), load.environment))
         pickler.dump((load.script, load.late, load.compiled, load.ledgers, load.joined, load.needed, len(values)))
-        compared = {names: digests.of(item) for names, item in load.compared.items()}
+        pickler.dump((load.latches, load.set_up_by, load.unordered))
+        compared = {n: digests.of(item, ordered=n not in load.unordered) for n, item in load.compared.items()}
         pickler.dump((_sent(send), load.is_native, load.locates, compared, load.variables))
         for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
             for key, _ in globals_of(sys.modules[name]):
