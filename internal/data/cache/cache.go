@@ -113,7 +113,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchDisk)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchIsolation, c.watchDisk)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

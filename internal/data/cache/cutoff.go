@@ -64,11 +64,7 @@ func (c *Cache) peerAnswersOK(ctx context.Context, path string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.originPatience())
 	defer cancel()
 	peers := slices.DeleteFunc(slices.Clone(c.members.current().list.GetNodes()), func(n *api.Node) bool { return n.GetName() == c.node.Name })
-	answers := make(chan bool, len(peers))
-	for _, peer := range peers {
-		go func() { answers <- c.members.answersOK(ctx, "https://"+peer.GetAddress()+path) }()
-	}
-	return slices.ContainsFunc(peers, func(*api.Node) bool { return <-answers })
+	return anyAtOnce(peers, func(peer *api.Node) bool { return c.members.answersOK(ctx, "https://"+peer.GetAddress()+path) })
 }
 
 func (m *members) answersOK(ctx context.Context, url string) bool {
@@ -84,6 +80,7 @@ func (m *members) answersOK(ctx context.Context, url string) bool {
 func (c *Cache) watchSources(ctx context.Context) error {
 	looks := map[string]int{}
 	for {
+		probed := c.members.probed.Load()
 		select {
 		case <-time.After(c.patience()):
 		case <-ctx.Done():
@@ -100,6 +97,10 @@ func (c *Cache) watchSources(ctx context.Context) error {
 			case server == nil || c.reaches(ctx, server):
 				c.suspects.Delete(name)
 				delete(looks, name)
+			case c.members.unanswered() && c.members.probed.Load() != probed: // a peer is alive, and the fault is on this side
+				if looks[name]++; looks[name] >= cutLooks {
+					reason = fmt.Sprintf("it cannot reach the %s %s, nor call the caches that call it", server.GetRole().Word(), name)
+				}
 			case !c.peerReaches(ctx, server):
 				looks[name] = 0
 			default:
@@ -110,4 +111,43 @@ func (c *Cache) watchSources(ctx context.Context) error {
 		}
 		c.ail(cutOff, reason)
 	}
+}
+
+// watchIsolation steps aside while this cache needs a source, and reaches no source and no peer.
+// It cannot learn whether a peer does better, but its readers may reach one.
+func (c *Cache) watchIsolation(ctx context.Context) error {
+	for looks := 0; ; {
+		select {
+		case <-time.After(c.patience()):
+		case <-ctx.Done():
+			return nil
+		}
+		if !c.hasSuspects() || !c.members.unanswered() || c.reachesASource(ctx) {
+			looks = 0
+			c.ail(isolated, "")
+		} else if looks++; looks >= cutLooks {
+			c.ail(isolated, "it reaches no origin, no store and no other cache")
+		}
+	}
+}
+
+func (c *Cache) hasSuspects() bool {
+	for range c.suspects.Range {
+		return true
+	}
+	return false
+}
+
+func (c *Cache) reachesASource(ctx context.Context) bool {
+	d := c.node.Directory()
+	return anyAtOnce(slices.Concat(d.Servers(api.Role_ROLE_ORIGIN, ""), d.Servers(api.Role_ROLE_STORE, "")), func(n *api.Node) bool { return c.reaches(ctx, n) })
+}
+
+// anyAtOnce asks of all the servers at once, and returns at the first yes.
+func anyAtOnce(servers []*api.Node, ask func(*api.Node) bool) bool {
+	answers := make(chan bool, len(servers))
+	for _, n := range servers {
+		go func() { answers <- ask(n) }()
+	}
+	return slices.ContainsFunc(servers, func(*api.Node) bool { return <-answers })
 }

@@ -58,7 +58,7 @@ func (c *Cache) sendOpened(file *blockstore.Handle, req content.Request, out *co
 		return err
 	}
 	for at, end := req.First, req.First+req.Count; at < end; {
-		records, blocks, err := file.Read(at, end, buf[:])
+		records, blocks, err := c.readDisk(file, at, end, buf[:])
 		if err != nil {
 			return err
 		} else if blocks == 0 {

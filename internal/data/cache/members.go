@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -25,6 +26,7 @@ type members struct {
 	client  *http.Client
 	unfit   func() bool
 	adopted chan struct{}
+	probed  atomic.Int64 // counts the others' probes
 
 	mu    sync.Mutex
 	view  *view

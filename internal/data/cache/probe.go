@@ -33,7 +33,11 @@ type peer struct {
 	// gone is set after an absence too long to wait out. It takes two failed probes, since
 	// one may only mean that this process was frozen.
 	gone bool
+	// answered is set while its probes get an answer, if only that it has stepped aside.
+	answered bool
 }
+
+var errRefused = errors.New("it answered")
 
 // A peer that refuses probes is dead or restarting, and is gone after a reader's patience.
 // One that is silent may only be overloaded, and taking over from it would add to the load.
@@ -82,6 +86,7 @@ func (m *members) watch(ctx context.Context, name string, p *peer) {
 func (m *members) note(name string, p *peer, err error, began time.Time, patience time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	p.answered = err == nil || errors.Is(err, errRefused)
 	if err == nil {
 		p.failures, p.doubted, p.gone = 0, false, false
 		p.slowest = max(time.Since(began), time.Duration(float64(p.slowest)*slowDecay))
@@ -95,6 +100,18 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 		p.gone = true
 		m.node.Log.Warn("taking over from a cache", "cache", name, "error", err)
 	}
+}
+
+// unanswered reports whether there are other members, and all are gone without a word.
+func (m *members) unanswered() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, p := range m.peers {
+		if p.answered || !p.gone {
+			return false
+		}
+	}
+	return len(m.peers) > 0
 }
 
 func (m *members) exchange(ctx context.Context, address string, list *api.Directory, wait time.Duration) error {
@@ -114,7 +131,7 @@ func (m *members) exchange(ctx context.Context, address string, list *api.Direct
 	}
 	defer resp.Body.Close()
 	if resp.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered %s", resp.Status)
+		return fmt.Errorf("%w %s", errRefused, resp.Status)
 	}
 	return m.adoptFrom(resp.Body)
 }
@@ -140,6 +157,7 @@ func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
+	m.probed.Add(1)
 	body, err := proto.Marshal(m.current().list)
 	if err != nil || m.unfit() {
 		http.Error(w, "the cache has stepped aside", http.StatusInsufficientStorage)

@@ -49,9 +49,7 @@ func (r *reading) close() { r.file.Close() }
 
 // next returns the records of the next blocks, or none if the caller must await them.
 func (r *reading) next(buf []byte) ([]byte, error) {
-	calls := r.cache.fitness.callDisk()
-	records, blocks, err := r.file.Read(r.at, r.end, buf)
-	calls.Add(-1)
+	records, blocks, err := r.cache.readDisk(r.file, r.at, r.end, buf)
 	if refused, garbled := r.file.Failures(); refused >= maxRefused || garbled >= maxGarbled {
 		r.cache.restDisk()
 	}

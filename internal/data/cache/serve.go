@@ -80,6 +80,7 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 
 // sendBlocks sends a reading's blocks, as they come.
 func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bool) error {
+	var waiting context.Context
 	for r.at < r.end {
 		from := r.at
 		if err := out.sendHeld(r); err != nil {
@@ -90,7 +91,16 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bo
 		}
 		if r.at > from {
 			r.fetchAhead(aheadWindows)
-		} else if err := r.await(out.reply.Waiting(ctx)); err != nil {
+			continue
+		}
+		if waiting == nil {
+			// The heartbeats end when this cache steps aside, since the request may by then hang in a call to the disk.
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(c.fitness.whileWell(), cancel)()
+			waiting = out.reply.Waiting(ctx)
+		}
+		if err := r.await(waiting); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
@@ -48,7 +49,7 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 	}
 	f.File, f.Patience = r.want, c.patience()
 	for _, former := range earlier {
-		if err := r.rest(f, former).Do(c.life, c.members.client, deliver); err == nil || local(err) {
+		if err := c.askFormer(r.rest(f, former), deliver); err == nil || local(err) {
 			return err
 		} else if errors.Is(err, liveness.ErrSilent) {
 			c.members.doubt(former)
@@ -76,6 +77,19 @@ func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) 
 		return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 	}
 	return nil
+}
+
+// askFormer takes heartbeats for silence after a while, since a former owner has nothing to wait for but its disk.
+func (c *Cache) askFormer(f content.Fetch, deliver deliverFunc) error {
+	ctx, cancel := context.WithCancelCause(c.life)
+	defer cancel(nil)
+	watchdog := liveness.Watch(cancel, liveness.Limit{After: stalledAfter * f.Patience, Err: liveness.ErrSilent})
+	defer watchdog.Stop()
+	return f.Do(ctx, c.members.client, func(file content.File, b content.Block) error {
+		watchdog.Pause()
+		defer watchdog.Resume()
+		return deliver(file, b)
+	})
 }
 
 // borrow asks the region that a staging order names for the file, if there is one: its owner

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/data/blockstore"
 )
 
 // A cache that is alive but gets nowhere steps aside: it fails its probes, stops reporting, and sends waiting readers on.
@@ -17,6 +19,7 @@ const (
 	diskHangs ailment = iota
 	diskLosesBlocks
 	cutOff
+	isolated
 	ailments
 )
 
@@ -83,6 +86,11 @@ func (f *fitness) callDisk() *atomic.Int64 {
 func (c *Cache) onDisk(call func() error) error {
 	defer c.fitness.callDisk().Add(-1)
 	return call()
+}
+
+func (c *Cache) readDisk(file *blockstore.Handle, first, end int64, buf []byte) (records []byte, blocks int64, err error) {
+	defer c.fitness.callDisk().Add(-1)
+	return file.Read(first, end, buf)
 }
 
 func (c *Cache) ail(a ailment, reason string) {

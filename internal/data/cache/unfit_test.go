@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -77,6 +78,11 @@ func TestACacheThatCannotReadItsBlocksStepsAside(t *testing.T) {
 
 // startCutOff starts a cache that cannot reach an origin while cut is set.
 func (r *region) startCutOff(name string, from *origin) (c *testCache, cut *atomic.Bool) {
+	return r.startCutFrom(name, from.node.Address)
+}
+
+// startCutFrom starts a cache that cannot call some addresses while cut is set.
+func (r *region) startCutFrom(name string, addresses ...string) (c *testCache, cut *atomic.Bool) {
 	t, cut := r.t, new(atomic.Bool)
 	cut.Store(true)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
@@ -90,7 +96,7 @@ func (r *region) startCutOff(name string, from *origin) (c *testCache, cut *atom
 			return
 		}
 		defer caller.Close()
-		if !cut.Load() || req.Host != from.node.Address {
+		if !cut.Load() || !slices.Contains(addresses, req.Host) {
 			_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
 			_, _ = io.Copy(caller, server)
@@ -98,10 +104,10 @@ func (r *region) startCutOff(name string, from *origin) (c *testCache, cut *atom
 	}))
 	t.Cleanup(proxy.Close)
 	who := &api.Node{Name: name, Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}
-	addresses, err := node.FreeAddresses(1)
+	free, err := node.FreeAddresses(1)
 	must(t, err)
 	n, err := node.Start(t.Context(), who.Role, node.Options{
-		Dir: t.TempDir(), Join: r.Invitation(who), Listen: addresses[0], Capacity: who.CapacityBytes, Proxy: proxy.URL, Log: r.Matchmaker.Log,
+		Dir: t.TempDir(), Join: r.Invitation(who), Listen: free[0], Capacity: who.CapacityBytes, Proxy: proxy.URL, Log: r.Matchmaker.Log,
 	})
 	must(t, err)
 	c = &testCache{}

@@ -1,0 +1,123 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/waittest"
+)
+
+// hangReads puts pipes in the place of a file's segments until the test ends. Opening one waits for its other end.
+func (r *region) hangReads(c *testCache, f *file) {
+	for _, path := range c.segments(f) {
+		if err := errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)); err != nil {
+			r.t.Error(err)
+		}
+		r.t.Cleanup(func() {
+			if pipe, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+				_, _ = os.Remove(path), pipe.Close()
+			}
+		})
+	}
+}
+
+func TestAReaderThatHasWaitedLeavesACacheWhoseReadsHang(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 1<<30)
+	c := r.caches["c0"]
+	f := r.ownedBy(c, block)
+	hang := sync.OnceFunc(func() { r.hangReads(c, f) }) // the fill has opened its segment by then
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		hang()
+		return r.honest(ctx, req, out)
+	})
+	r.read(f)
+}
+
+func TestAFormerOwnerThatSendsOnlyHeartbeatsIsPassedOver(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	n := r.Join(&api.Node{Name: "former", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
+	var asked atomic.Bool
+	n.Handle(content.Route, content.Handler(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		asked.Store(true)
+		return stalls(ctx, req, out)
+	}), auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("POST "+membersPath, newMembers(n, nil, func() bool { return false }), auth.Data, api.Role_ROLE_CACHE)
+	r.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
+	r.settle()
+	waittest.Until(t, "a read for which the former owner is asked", func() bool {
+		r.read(r.ownedBy(r.caches["c0"], block))
+		return asked.Load()
+	})
+}
+
+func TestACacheWhoseReadHangsAsItLendsStepsAside(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 1<<30)
+	former, owner := r.caches["c0"], r.caches["c1"]
+	f := r.ownedBy(owner, block)
+	must(t, r.once(former, f))
+	waittest.Until(t, "the fetch to end", former.idle)
+	r.hangReads(former, f)
+	loan, err := content.NewFetch(f.entry, "")
+	must(t, err)
+	loan.Address, loan.Count, loan.Patience = former.node.Address, 1, time.Minute
+	go func() {
+		_ = loan.Do(t.Context(), owner.members.client, func(content.File, content.Block) error { return nil })
+	}()
+	r.awaitProblem(former, "its disk hangs")
+}
+
+func TestACacheThatCannotCallOutStepsAside(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 1, 1<<30) // it reaches the second origin, which has nothing
+	r.origins[1].answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
+	c, cut := r.startCutFrom("cut", r.origins[0].node.Address, r.caches["c0"].node.Address)
+	r.settle()
+	r.read(r.ownedBy(c, block))
+	r.awaitProblem(c, "cannot reach the origin o0")
+	cut.Store(false)
+	r.awaitProblem(c, "")
+}
+
+func TestACacheThatOnlyItsReadersReachStepsAside(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	r.caches["c0"].stop() // to the other cache, that is the same as a cut
+	delete(r.caches, "c0")
+	c, cut := r.startCutOff("cut", r.origins[0])
+	r.settle()
+	c.suspects.Store("o0", true)
+	r.awaitProblem(c, "reaches no origin")
+	cut.Store(false)
+	r.awaitProblem(c, "")
+}
+
+func TestACacheThatNoOtherCanReplaceWaitsForItsOrigin(t *testing.T) {
+	for name, grid := range map[string]struct{ origins, dead int }{
+		"it is the region's only one":                    {1, 0},
+		"its peer is dead, and it reaches other origins": {2, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, shortLease, grid.origins, grid.dead, 1<<30)
+			for _, c := range r.caches {
+				c.stop()
+			}
+			clear(r.caches)
+			c, _ := r.startCutOff("cut", r.origins[0])
+			r.settle()
+			c.suspects.Store("o0", true)
+			well := c.fitness.whileWell()
+			select {
+			case <-well.Done():
+				t.Error(context.Cause(well))
+			case <-time.After(3 * cutLooks * c.patience()):
+			}
+		})
+	}
+}
