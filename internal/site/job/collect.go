@@ -102,6 +102,13 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(g.work, a.sent))
 		}
 	}
+	for _, f := range g.behind {
+		if !g.taken[f.at] {
+			if err := g.keep(f.name, f.at, f.info, false); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return g.sorted(), nil
 }
 
@@ -119,7 +126,7 @@ func (a *Attempt) newGathering() (*gathering, error) {
 		work.Close()
 		return nil, err
 	}
-	return &gathering{work: work, view: view, spool: a.spool, sent: a.sent, checkSize: a.checkSize, found: map[string]file{}}, nil
+	return &gathering{work: work, view: view, spool: a.spool, sent: a.sent, checkSize: a.checkSize, found: map[string]file{}, taken: map[string]bool{}}, nil
 }
 
 func (g *gathering) close() {
@@ -129,15 +136,24 @@ func (g *gathering) close() {
 
 // addFound takes what the program knows by a name, whose folder may be reached through links.
 func (g *gathering) addFound(name string) error {
-	dir, _, err := g.view.Resolve(path.Dir(name), nil)
+	dir, err := g.resolve(name, path.Dir(name))
 	if err != nil {
-		return g.unreadable(name, err)
-	}
-	dir, inWork := g.view.InWork(dir)
-	if !inWork {
-		return errOutside(name)
+		return err
 	}
 	return g.add(name, path.Join(dir, path.Base(name)), 0)
+}
+
+// resolve returns the way to a folder, with no link in it, that is needed for a name.
+func (g *gathering) resolve(name, folder string) (string, error) {
+	folder, _, err := g.view.Resolve(folder, nil)
+	if err != nil {
+		return "", g.unreadable(name, err)
+	}
+	folder, inWork := g.view.InWork(folder)
+	if !inWork {
+		return "", errOutside(name)
+	}
+	return folder, nil
 }
 
 type gathering struct {
@@ -150,6 +166,16 @@ type gathering struct {
 	linked    int // how many names it has reached through links
 	bytes     int64
 	checkSize func(int64) error
+
+	// What a program wrote behind a sent link to a folder is an output, unless it is one under another name.
+	through int // how many such links lie on the way to what is being added
+	behind  []foundFile
+	taken   map[string]bool // the paths of the files that are kept, and of the folders that such links have led to
+}
+
+type foundFile struct {
+	name, at string
+	info     fs.FileInfo
 }
 
 func (g *gathering) sorted() []file {
@@ -169,7 +195,7 @@ func (g *gathering) add(name, at string, links int) error {
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name)):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through > 0):
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
 		if links == mostLinks {
@@ -179,16 +205,21 @@ func (g *gathering) add(name, at string, links int) error {
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if now, err := g.work.Stat(target); g.sent.untouched(name, info) && (err != nil || now.IsDir()) {
-			return nil //nolint:nilerr // a sent link counts only for a file that the program wrote through it
+		if now, err := g.work.Stat(target); (g.sent.untouched(name, info) || g.through > 0 && g.sent.untouched(at, info)) && (err != nil || now.IsDir()) {
+			return g.addBehind(name, at)
 		}
 		return g.add(name, target, links+1)
 	case info.IsDir():
+		if !fs.ValidPath(at) { // as a link spelt it
+			if at, err = g.resolve(name, at); err != nil {
+				return err
+			}
+		}
 		entries, err := fs.ReadDir(g.work.FS(), at)
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if len(entries) == 0 && !g.sent.has(name) {
+		if len(entries) == 0 && !g.sent.has(name) && g.through == 0 {
 			g.matched++
 		}
 		for _, entry := range entries {
@@ -199,7 +230,25 @@ func (g *gathering) add(name, at string, links int) error {
 		return nil
 	}
 	g.matched++
+	if g.through > 0 {
+		g.behind = append(g.behind, foundFile{name, at, info})
+		return nil
+	}
 	return g.keep(name, at, info, links == 0)
+}
+
+// addBehind notes what the program wrote in the folder that a sent link leads to, unless that is outside or the link a loop.
+func (g *gathering) addBehind(name, link string) error {
+	folder, err := g.resolve(name, link)
+	if _, blamed := errors.AsType[*failure](err); blamed || folder == "." || strings.HasPrefix(link, folder+"/") || g.taken[folder] {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	g.taken[folder] = true
+	g.through++
+	defer func() { g.through-- }()
+	return g.add(name, folder, 0)
 }
 
 func errTooManyFiles() error {
@@ -226,6 +275,7 @@ func (g *gathering) keep(name, at string, info fs.FileInfo, link bool) error {
 		return g.unreadable(name, err)
 	}
 	defer f.Close()
+	g.taken[at] = true
 	g.found[name], err = g.spool.keep(name, f, info, link)
 	return err
 }

@@ -1,6 +1,10 @@
 package job
 
-import "testing"
+import (
+	"archive/tar"
+	"bytes"
+	"testing"
+)
 
 func TestWithoutOutputsEveryNewFileIsKept(t *testing.T) {
 	m := newMachine(t)
@@ -57,5 +61,28 @@ func TestNothingThatFitsAPatternIsPassedOver(t *testing.T) {
 		// Links behind which nothing fits do no harm.
 		run(`ln -s /usr/lib p/lib; ln -s /etc/passwd p/file; ln -s $TMPDIR p/mc; touch p/mc/other p/plain; ln -s none p/none; ln -s loop p/loop`, pattern).
 			gives(map[string]string{"p/data/h": "\n"})
+	}
+}
+
+func TestALinkUpToAFolderOfTheJobsIsReplacedByIt(t *testing.T) {
+	b := shell(`mkdir -p runs/7 results; echo 91 >runs/7/m; ln -s ../runs/7 results/latest`)
+	b.Program.Outputs = []string{"results"}
+	newMachine(t).run(b).gives(map[string]string{"results/latest/m": "91\n", "stdout": "", "stderr": ""})
+}
+
+func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
+	m := newMachine(t)
+	var sent bytes.Buffer
+	w := tar.NewWriter(&sent)
+	must(t, w.WriteHeader(&tar.Header{Name: "ana/plots/old", Mode: 0o644}))
+	must(t, w.WriteHeader(&tar.Header{Name: "ana/run/card", Mode: 0o644}))
+	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
+		must(t, w.WriteHeader(&tar.Header{Name: "ana/" + link[0], Typeflag: tar.TypeSymlink, Linkname: link[1]}))
+	}
+	must(t, w.Close())
+	for pattern, kept := range map[string]string{"ana/run": "ana/run/plots/m", "ana": "ana/plots/m"} {
+		b := shell(`cd ana/run; echo ok >log; echo 91 >plots/m`)
+		b.Bundle, b.Program.Outputs = m.input("bundle.tar", sent.String()), []string{pattern}
+		m.run(b).gives(map[string]string{"ana/run/log": "ok\n", kept: "91\n", "stdout": "", "stderr": ""})
 	}
 }
