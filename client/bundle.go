@@ -37,9 +37,14 @@ type storedTree struct {
 
 // gather lists the files to send.
 func gather(send []File, imagePath string) (*attachments, error) {
+	return gatherOver(nil, send, imagePath)
+}
+
+// gatherOver is gather for files that are laid over a task's.
+func gatherOver(earlier map[string]*filetree.Entry, send []File, imagePath string) (*attachments, error) {
 	l := &attachments{imageName: "image"}
 	if len(send) > 0 {
-		l.bundle = &tree{limits: sendLimits(), links: keepInnerLinks}
+		l.bundle = &tree{limits: sendLimits(), links: keepInnerLinks, earlier: earlier}
 		if err := l.bundle.addAll(send); err != nil {
 			return nil, err
 		}

@@ -62,11 +62,11 @@ func (p placer) place(local string) ([]string, error) {
 	case p.condor && p.has(condor.RootDir+abs[1:]):
 		return []string{condor.RootDir + abs[1:]}, nil
 	case p.condor && typed == "." && p.has(path.Clean(condor.HereDir)):
-		return []string{path.Clean(condor.HereDir)}, nil
+		return p.placeContents(local, abs, path.Clean(condor.HereDir))
 	case top == "." && p.condor:
 		return []string{top}, nil
 	case top == ".":
-		return p.placeContents(local, abs)
+		return p.placeContents(local, abs, ".")
 	}
 	spots := p.spots(abs, typed)
 	if transfers := condor.Transfers(p.has); p.condor && transfers.Known() && p.has(top) {
@@ -99,11 +99,11 @@ func (p placer) place(local string) ([]string, error) {
 
 // placeContents places the contents of a folder such as ".". They go to the top, unless the task has a folder under the end of its path.
 // Then they go to the one of those places which has nothing that the local folder lacks.
-func (p placer) placeContents(local, abs string) ([]string, error) {
-	places := []string{"."}
+func (p placer) placeContents(local, abs, top string) ([]string, error) {
+	places := []string{top}
 	for _, end, found := strings.Cut(abs, "/"); found; _, end, found = strings.Cut(end, "/") {
-		if p.isFolder(end) {
-			places = append(places, end)
+		if p.isFolder(path.Join(top, end)) {
+			places = append(places, path.Join(top, end))
 		}
 	}
 	fitting := slices.DeleteFunc(slices.Clone(places), func(place string) bool {
@@ -118,12 +118,14 @@ func (p placer) placeContents(local, abs string) ([]string, error) {
 		return false
 	})
 	switch {
-	case len(places) == 1:
-		return places, nil
 	case len(fitting) == 1:
 		return fitting, nil
+	case len(places) > 1:
+		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, places[1], "the top"), top, local)
+	case p.condor: // they would replace all of its inputs
+		return nil, fmt.Errorf("%s lacks some of the task's inputs: run this where the task was submitted, or name the files", local)
 	}
-	return nil, fmt.Errorf("%w, or --send-as .=%s", unclear(local, places[1], "the top"), local)
+	return places, nil
 }
 
 // placeInput settles the names of a file for the jobs of a submit file, which get only the inputs that they name.

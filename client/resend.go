@@ -140,7 +140,7 @@ func (p placer) resending(send []File) (_ *resending, err error) {
 		for _, name := range names {
 			f.Name = name
 			r.files, r.notes = append(r.files, f), append(r.notes, r.describe(f))
-			if !named && !p.condor {
+			if !named {
 				unnamed = append(unnamed, f)
 			}
 		}
@@ -193,7 +193,7 @@ func (r *resending) gather(imagePath string) (*attachments, error) {
 	if err := r.checkFolders(); err != nil {
 		return nil, invalid(err)
 	}
-	l, err := gather(r.files, imagePath)
+	l, err := gatherOver(r.entries, r.files, imagePath)
 	if err != nil {
 		return nil, invalid(err)
 	}

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/syntax/condor"
 )
 
 // replaces reports whether a name is, or lies in, one of the new files and folders.
@@ -99,12 +100,13 @@ func (r *resending) isAsSent(name string, size, modifiedNs int64) bool {
 
 // hasOwnSource reports whether a sent file lies unchanged under its name in the working folder, or in one above another file.
 func (r *resending) hasOwnSource(name, other string) bool {
+	local := strings.TrimPrefix(strings.TrimPrefix(name, condor.HereDir), condor.RootDir)
 	folders := []string{"."}
 	for folder, _ := localpath.Abs(other); filepath.Dir(folder) != folder; folders = append(folders, folder) {
 		folder = filepath.Dir(folder)
 	}
 	return slices.ContainsFunc(folders, func(folder string) bool {
-		info, err := os.Stat(filepath.Join(folder, name))
+		info, err := os.Stat(filepath.Join(folder, local))
 		return err == nil && r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
 	})
 }

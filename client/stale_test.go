@@ -3,12 +3,14 @@ package client
 import (
 	"errors"
 	"os"
+	"path"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/syntax/condor"
 )
 
 func TestAResendingLeavesNoCopyStale(t *testing.T) {
@@ -114,6 +116,61 @@ func TestAResentFileTurnsNoLinkIntoAFolder(t *testing.T) {
 		}
 		if (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", send, err, want)
+		}
+	}
+}
+
+func TestAResendingKeepsLinksAndCopiesAsTheJobsHadThem(t *testing.T) {
+	const here = condor.HereDir
+	for _, c := range []struct {
+		area, sent, wasLink string
+		send, want          string // the target of gen/p/seed
+	}{
+		{sent: "gen/seed=1 gen/p/run", wasLink: "../seed", send: "gen/p", want: "../seed"},
+		{sent: "gen/seed=1 gen/q/run", send: "gen/p", want: "../seed"},
+		{sent: "gen/p/seed=1 gen/p/run", send: "gen/p"},
+		{sent: "gen/q/run", send: "gen/p"},
+		{area: here, sent: here + "gen/p/seed=1", send: "."},
+		{area: here, sent: here + "gen/seed=1 " + here + "gen/p/run", wasLink: "../seed", send: ".", want: "../seed"},
+	} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, "gen/p/run", "gen/seed")
+		if err := os.Symlink("../seed", "gen/p/seed"); err != nil {
+			t.Fatal(err)
+		}
+		sent := sentOf(t, c.sent)
+		if c.wasLink != "" {
+			sent.entries[c.area+"gen/p/seed"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte(c.wasLink)}
+		}
+		r, err := placer{sentFiles: sent, condor: c.area != ""}.resending([]File{{Path: c.send}})
+		if err != nil {
+			t.Fatalf("%+v: %v", c, err)
+		}
+		got, err := r.gather("")
+		if err != nil {
+			t.Fatalf("%+v: %v", c, err)
+		}
+		if e := got.bundle.entries[c.area+"gen/p/seed"]; e.Entry == nil || string(e.GetTarget()) != c.want {
+			t.Errorf("%+v: got %v", c, e.Entry)
+		}
+	}
+}
+
+func TestAResendingForASubmitFileLeavesNoInputStaleOrMissing(t *testing.T) {
+	const here = condor.HereDir
+	for _, c := range []struct{ changed, asSent, in, send, want string }{
+		{changed: "lib/cuts sr/cuts", send: "lib/cuts", want: "--send-as " + here + "sr/cuts=lib/cuts"},
+		{changed: "lib/cuts", asSent: "sr/cuts", send: "lib/cuts", want: here + "lib/cuts"},
+		{changed: "lib/cuts", asSent: "sr/cuts", in: "lib", send: ".", want: here + "lib"},
+		{changed: "lib/cuts sr/cuts", send: ".", want: path.Clean(here)},
+		{changed: "other/x", in: "other", send: ".", want: "lacks some of the task's inputs"},
+	} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, c.changed, c.asSent)
+		t.Chdir("./" + c.in)
+		r, err := placer{sentFiles: sentOf(t, here+"lib/cuts=1 "+here+"sr/cuts=1"), condor: true}.resending([]File{{Path: c.send}})
+		if err == nil && r.files[0].Name != c.want || err != nil && (strings.HasPrefix(c.want, ".") || !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%+v: got %v, %v", c, r, err)
 		}
 	}
 }

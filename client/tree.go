@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/syntax/condor"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -45,6 +47,8 @@ type tree struct {
 	links   linkRule
 	root    File     // that is being added
 	skip    []string // local paths that are left out of their folders
+
+	earlier map[string]*filetree.Entry // the task's files, if these are laid over them
 }
 
 type entry struct {
@@ -168,10 +172,37 @@ func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
 	}
 	target, _ := os.Readlink(local)
 	_, err := os.Stat(local)
-	if t.links == keepAllLinks || filepath.IsLocal(target) || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/") {
+	was := t.earlier[path.Join(folder, e.Name())]
+	// The jobs of a submit file get only some of its files, so a link's target may stay behind.
+	apart := t.earlier != nil && strings.HasPrefix(folder, path.Dir(condor.RunnerPath)+"/") && was.GetTarget() == nil
+	switch {
+	case t.links == keepAllLinks || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/"):
+		return target
+	case apart && (was != nil || !filepath.IsLocal(target)):
+		return ""
+	case filepath.IsLocal(target):
 		return target
 	}
-	return t.wayWithin(local, folder, target)
+	return cmp.Or(t.wayWithin(local, folder, target), t.wayToEarlier(local, folder, target))
+}
+
+// wayToEarlier is wayWithin for a link that leads out of a part which is sent again, to the rest of the folder that the task has.
+func (t *tree) wayToEarlier(local, folder, target string) string {
+	name := path.Join(folder, filepath.Base(local))
+	abs, _ := localpath.Abs(local)
+	if was := t.earlier[name]; was.GetTarget() == nil && (was != nil || !strings.HasSuffix(abs, "/"+name)) {
+		return ""
+	}
+	top, _, _ := strings.Cut(name, "/")
+	direct, _ := filepath.Rel(physical(filepath.Dir(local)), physical(local))
+	for _, way := range []string{target, direct} {
+		to := path.Join(folder, way)
+		if !path.IsAbs(way) && t.earlier[to] != nil && !strings.HasPrefix(name, to+"/") &&
+			(strings.HasPrefix(to, top+"/") || way == string(t.earlier[name].GetTarget())) {
+			return way
+		}
+	}
+	return ""
 }
 
 // wayWithin returns a relative target for a link that arrives in a folder, if it leads to something that is sent with it.
