@@ -6,7 +6,7 @@
 
 **Cause.** The working copy of sent files was judged by its dates. tmpfs changes none when a mapped page is read and then written. `tess.fresh` had the same test.
 
-**Fix.** A pilot tries such a write when it starts. If that leaves the date, it keeps a hash of each sent file, reads the file again before outputs or saves are taken and before the copy is reused, and dates one that has changed. `tess.fresh` compares hashes there too.
+**Fix.** A pilot tries such a write when it starts. If that leaves the date, it keeps a hash of each sent file, reads the file again before outputs or saves are taken and before the copy is reused, and dates one that has changed. For `tess.fresh`, see [2085](2085-stay-missed-mapped-writes.md).
 
 **Test.** `TestAWriteThroughAMapCountsAsAChange`, `TestADiskDatesEveryWrite`.
 

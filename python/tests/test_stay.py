@@ -4,7 +4,9 @@ import gzip
 import os
 import subprocess
 import sys
+import tempfile
 from importlib.util import find_spec
+from pathlib import Path
 
 import pytest
 
@@ -34,8 +36,9 @@ def start(folder, script, *arguments, **env):
 
 
 def stay(folder, script):
+    (folder / "in/steps").mkdir(parents=True)
     (folder / "steps").write_text("".join(f"0 {step} 0 0 \n" for step in range(3)))
-    pipes = {"TESS_ASK": f"{folder}/asks", "TESS_STEP": f"{folder}/steps"}
+    pipes = {"TESS_ASK": f"{folder}/in/steps/ask", "TESS_STEP": f"{folder}/steps"}
     (folder / "shared").mkdir()  # stands for /tmp, where other tests come and go
     main = f"from tess import fresh; fresh.TEMPORARY = ['{folder}/shared']\n"
     main += "import runpy; runpy.run_module('tess.stay', None, '__main__')"
@@ -83,19 +86,19 @@ def test_no_step_follows_a_failure_or_what_cannot_be_undone(tmp_path, ending, co
     assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
 
 
-def staying(folder, script, **options):
+def staying(folder, script, inside="work", **options):
     """Start a script under tess.stay with named pipes, beside a file that the command has set up."""
-    for name in ("work", "tmp"):
-        (folder / name).mkdir()
-    (folder / "work/script.py").write_text(script)
+    for name in ("work/run", "tmp", "in/steps"):
+        (folder / name).mkdir(parents=True)
+    (folder / inside / "script.py").write_text(script)
     (folder / "work/card").write_text("25")
     env = {**os.environ, "TMPDIR": f"{folder}/tmp", "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
     for name in ("TESS_ASK", "TESS_STEP"):
-        env[name] = f"{folder}/{name}"
+        env[name] = f"{folder}/in/steps/{name}"
         os.mkfifo(env[name])
     main = "from tess import fresh; fresh.TEMPORARY = []; import runpy; runpy.run_module('tess.stay', None, '__main__')"
     program = subprocess.Popen(
-        [sys.executable, "-c", main, "script.py", "{slice}"], cwd=folder / "work", env=env, **options
+        [sys.executable, "-c", main, "script.py", "{slice}"], cwd=folder / inside, env=env, **options
     )
     return program, open(env["TESS_ASK"], "rb", 0), open(env["TESS_STEP"], "r+b", 0)
 
@@ -114,10 +117,27 @@ def test_no_step_is_taken_once_a_set_up_file_has_gone(tmp_path):
         assert steps.readline() == b"0 1 0 0 \n"
 
 
+MAPPED = "import mmap\nfile = open('../card', 'r+b')\nmmap.mmap(file.fileno(), 0)[0] += 1"
+
+
+@pytest.mark.parametrize(
+    ("script", "fit"), [("open('../card', 'w')", False), (MAPPED, False), ("open('../card')", True)]
+)
+def test_no_step_follows_one_that_changed_a_file_above_its_folder_on_tmpfs(script, fit):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        program, asks, steps = staying(Path(folder), script, inside="work/run")
+        with asks, steps:
+            asks.readline()
+            steps.write(b"0 0 0 0 \n")
+            assert bool(asks.readline()) == fit
+        program.kill()
+        program.wait()
+
+
 @pytest.mark.parametrize(("piped", "served"), [(False, 3), (True, 1)])
 def test_every_step_reads_all_of_standard_input(tmp_path, piped, served):
-    (tmp_path / "in").write_text("25")
-    with open(tmp_path / "in") as file:
+    (tmp_path / "input").write_text("25")
+    with open(tmp_path / "input") as file:
         script = HEAD + "open(out, 'w').write(sys.stdin.read())"
         program, asks, steps = staying(tmp_path, script, stdin=subprocess.PIPE if piped else file)
     if piped:

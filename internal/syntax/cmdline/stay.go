@@ -31,30 +31,61 @@ func CheckStaying(words, placeholders []string) error {
 	if unread != nil {
 		return nil //nolint:nilerr // only its own shell can judge it
 	}
-	stays := slices.ContainsFunc(slices.Collect(syntax.Preorder(file)), isStay)
-	if stays && !endsWithStay(file.Stmts) {
+	stays := slices.DeleteFunc(slices.Collect(syntax.Preorder(file)), func(n syntax.Node) bool { return !isStay(n) })
+	if len(stays) > lastStays(file.Stmts) {
 		return errors.New("what follows tess.stay in the script does not run for each step")
+	}
+	held := map[string]string{} // what the script's own variables were given
+	spelt := func(node syntax.Node) string {
+		text := source(script, node)
+		for inner := range syntax.Preorder(node) {
+			if use, ok := inner.(*syntax.ParamExp); ok && use.Param != nil {
+				text += " " + held[use.Param.Value]
+			}
+		}
+		return text
 	}
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
+		case *syntax.WordIter:
+			held[node.Name.Value] = spelt(node)
+		case *syntax.CaseClause:
+			err = unfilled(spelt(node.Word), "a test")
+		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.ArithmExp, *syntax.CmdSubst:
+			err = unfilled(spelt(node), "what the shell works out")
+		case *syntax.ParamExp:
+			if node.Exp != nil || node.Repl != nil || node.Slice != nil || node.Length {
+				err = unfilled(spelt(node), "what the shell works out")
+			}
 		case *syntax.CallExpr:
 			var args, assigned []string
 			for _, word := range node.Args {
 				args = append(args, literal(script, word))
 			}
 			for _, a := range node.Assigns {
-				assigned = append(assigned, literal(script, a.Value))
+				assigned = append(assigned, spelt(a))
+				held[a.Name.Value] = spelt(a)
 			}
-			if len(args) > 0 {
-				err = unfilled(settings(args)+strings.Join(assigned, " "), "a variable")
+			if len(args) == 0 {
+				break
 			}
-			if err == nil && stays && len(args) > 0 && !isStay(node) && args[0] != ":" {
-				err = unfilled(strings.Join(args, " "), "another command")
+			for i := 1; i < len(args) && args[0] == "export"; i++ {
+				assigned = append(assigned, spelt(node.Args[i]), held[args[i]])
+			}
+			err = unfilled(settings(args)+strings.Join(assigned, " "), "a variable")
+			if err == nil && (len(stays) > 0 && !isStay(node) && args[0] != ":" || slices.Contains([]string{"[", "test", "cd"}, args[0])) {
+				err = unfilled(spelt(node), "another command")
 			}
 		case *syntax.DeclClause:
-			err = unfilled(source(script, node), "a variable")
+			text := spelt(node)
+			for _, a := range node.Args {
+				if a.Name != nil && a.Naked {
+					text += " " + held[a.Name.Value]
+				}
+			}
+			err = unfilled(text, "a variable")
 		case *syntax.Redirect:
-			err = unfilled(literal(script, node.Word)+" "+literal(script, node.Hdoc), "a redirection")
+			err = unfilled(spelt(node.Word)+" "+literal(script, node.Hdoc), "a redirection")
 		}
 		if err != nil {
 			return err
@@ -83,30 +114,35 @@ func isStay(node syntax.Node) bool {
 	return ok && slices.ContainsFunc(call.Args, func(w *syntax.Word) bool { return strings.TrimPrefix(w.Lit(), "-m") == "tess.stay" })
 }
 
-// endsWithStay reports whether tess.stay is the last thing that some statements do, unless it fails.
-func endsWithStay(statements []*syntax.Stmt) bool {
-	if len(statements) == 0 || statements[len(statements)-1].Background {
-		return false
+// lastStays counts the calls of tess.stay that are the last thing that some statements do, unless they fail.
+func lastStays(statements []*syntax.Stmt) (n int) {
+	if len(statements) == 0 || statements[len(statements)-1] == nil || statements[len(statements)-1].Background {
+		return 0
 	}
 	switch last := statements[len(statements)-1].Cmd.(type) {
 	case *syntax.BinaryCmd:
-		return last.Op == syntax.OrStmt && endsWithStay([]*syntax.Stmt{last.X}) || endsWithStay([]*syntax.Stmt{last.Y})
+		if last.Op == syntax.OrStmt {
+			n = lastStays([]*syntax.Stmt{last.X})
+		}
+		return n + lastStays([]*syntax.Stmt{last.Y})
 	case *syntax.Block:
-		return endsWithStay(last.Stmts)
+		return lastStays(last.Stmts)
 	case *syntax.Subshell:
-		return endsWithStay(last.Stmts)
+		return lastStays(last.Stmts)
 	case *syntax.TimeClause:
-		return last.Stmt != nil && endsWithStay([]*syntax.Stmt{last.Stmt})
+		return lastStays([]*syntax.Stmt{last.Stmt})
 	case *syntax.CaseClause:
-		return slices.ContainsFunc(last.Items, func(item *syntax.CaseItem) bool { return endsWithStay(item.Stmts) })
+		for _, item := range last.Items {
+			n += lastStays(item.Stmts)
+		}
 	case *syntax.IfClause:
 		for ; last != nil; last = last.Else {
-			if endsWithStay(last.Then) {
-				return true
-			}
+			n += lastStays(last.Then)
 		}
-		return false
 	default:
-		return isStay(last)
+		if isStay(last) {
+			n = 1
+		}
 	}
+	return n
 }

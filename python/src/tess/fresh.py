@@ -3,14 +3,17 @@
 import ast
 import builtins
 import ctypes
+import hashlib
 import importlib
 import importlib.util
+import mmap
 import os
 import re
 import shutil
 import signal
 import stat
 import sys
+import tempfile
 import uuid
 import warnings
 from collections.abc import Iterator
@@ -40,8 +43,11 @@ def run_steps() -> None:
         with suppress(ImportError):  # the script meets it itself, unless the name is no module
             importlib.import_module(name)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
-    folders = [Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])]
+    work = Path(os.environ["TESS_ASK"]).parents[2] / "work"  # the command may have left it
+    folders = list({work, Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])})
+    undated = not _dates_mapped_writes(Path(os.environ["TMPDIR"]))
     given, elsewhere = _files(folders), _temporary()
+    hashes = _hashes(given) if undated else {}
     reads = stat.S_IFMT(os.fstat(0).st_mode)
     start = os.lseek(0, 0, os.SEEK_CUR) if reads == stat.S_IFREG else None
     loop = steps_while(lambda: given.keys() <= _files(folders).keys())  # the pilot may take set-up files as outputs
@@ -59,7 +65,8 @@ def run_steps() -> None:
         left = _files(folders)
         locked = any(stat.S_ISDIR(left[path][1]) and ~left[path][1] & 0o700 for path in left.keys() - given.keys())
         spent = reads == stat.S_IFIFO
-        if locked or spent or not given.items() <= left.items() or _temporary() != elsewhere or _has_children():
+        changed = not given.items() <= left.items() or (undated and _hashes(given) != hashes)
+        if locked or spent or changed or _temporary() != elsewhere or _has_children():
             os._exit(0)  # the pilot starts the program again, in a clean folder
 
 
@@ -95,6 +102,24 @@ def _files(folders: list[Path]) -> Files:
                 info = path.lstat()
                 changed = 0 if stat.S_ISDIR(info.st_mode) else info.st_ctime_ns
                 found[path] = (info.st_ino, info.st_mode, changed and info.st_size, changed)
+    return found
+
+
+def _dates_mapped_writes(folder: Path) -> bool:
+    """Tell whether a file's date shows a write to a mapped page that was read before. On tmpfs it does not."""
+    with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+        file.write(b"0")
+        os.utime(file.fileno(), (0, 0))
+        with mmap.mmap(file.fileno(), 1) as mapped:
+            mapped[0] += 1
+        return os.fstat(file.fileno()).st_mtime != 0
+
+
+def _hashes(files: Files) -> dict[Path, bytes]:
+    found = {}
+    for path in (path for path, (_, mode, *_) in files.items() if stat.S_ISREG(mode)):
+        with suppress(PermissionError), path.open("rb") as file:
+            found[path] = hashlib.file_digest(file, "sha256").digest()
     return found
 
 
