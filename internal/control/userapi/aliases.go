@@ -59,7 +59,7 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 			}
 		}
 	}
-	files, aliases, err := svc.splitAliases(ctx, listed)
+	files, aliases, err := splitAliases(ctx, listed, svc.fetchHashes)
 	for _, f := range aliases {
 		resp.Aliases = append(resp.Aliases, spellings[f.GetPath()]...)
 	}
@@ -115,8 +115,30 @@ type listedName struct {
 	servers int // of one origin that have it: a link is only where its file is
 	digits  int // `run2` has more than `latest`
 
-	first *listedName // an earlier name of the same file, if there is one
-	rank  int
+	compared *api.File // with the hash of its copies, once they have been compared
+	ties
+}
+
+// ties are what join makes of a name.
+type ties struct {
+	rank    int
+	first   *listedName // an earlier name of the same file, if there is one
+	follows bool        // it only leads to other names' files, which need not be the same
+	equals  int         // later names that are as likely to be the file's own
+	doubted bool        // names are one file only if its copies are equal
+}
+
+// torn is 1 if its copies were seen to differ.
+func (n *listedName) torn() int {
+	if string(n.compared.GetHash()) == api.CopiesDiffer {
+		return 1
+	}
+	return 0
+}
+
+// pins reports whether it is left out for a name that is no likelier to be the file's own.
+func (n *listedName) pins() bool {
+	return n.first != nil && !n.follows && n.linked == n.kept().linked
 }
 
 func (n *listedName) path() string { return n.copies[0].GetPath() }
@@ -170,12 +192,16 @@ func (n *listedName) inodes() (all []inode) {
 	return all
 }
 
-// join ties together the names that lead to one inode on any server. It returns the earliest name of each inode.
-func join(names []*listedName) map[inode]*listedName {
+// join ties together the names that lead to one inode on any server, and marks those on whose copies that rests.
+func join(names []*listedName) {
 	earliest := map[inode]*listedName{}
 	for rank, n := range names {
-		n.rank = rank
-		for _, i := range n.inodes() {
+		inodes := n.inodes()
+		if n.ties = (ties{rank: rank, follows: n.onlyFollows(earliest)}); n.follows {
+			n.first = earliest[inodes[0]]
+			continue
+		}
+		for _, i := range inodes {
 			if other := earliest[i]; other == nil && i.number != 0 {
 				earliest[i] = n
 			} else if other == nil {
@@ -187,7 +213,39 @@ func join(names []*listedName) map[inode]*listedName {
 			}
 		}
 	}
-	return earliest
+	doubt(names, earliest)
+}
+
+// onlyFollows reports whether a name is known to be a link, and each file that it leads to has a better name already.
+func (n *listedName) onlyFollows(earliest map[inode]*listedName) bool {
+	symlink := !slices.ContainsFunc(n.copies, func(f listedFile) bool { return !f.linked })
+	return !slices.ContainsFunc(n.inodes(), func(i inode) bool {
+		other := earliest[i]
+		return other == nil || n.torn() == 0 && (!symlink || other.linked == 1)
+	})
+}
+
+// doubt marks a name that is left out although one of its copies is not the kept name's.
+// It marks a kept name if no one copy has all its equals' names: it may be a link to one file here, and to another there.
+func doubt(names []*listedName, earliest map[inode]*listedName) {
+	equalsAt := map[inode]int{}
+	for _, n := range names {
+		if n.pins() {
+			n.kept().equals++
+			for _, i := range n.inodes() {
+				equalsAt[i]++
+			}
+		}
+	}
+	for _, n := range names {
+		switch inodes := n.inodes(); {
+		case n.follows || len(inodes) == 1:
+		case n.first != nil:
+			n.doubted = slices.ContainsFunc(inodes, func(i inode) bool { return earliest[i] != n.kept() })
+		case n.equals > 0:
+			n.doubted = !slices.ContainsFunc(inodes, func(i inode) bool { return i.number != 0 && equalsAt[i] == n.equals })
+		}
+	}
 }
 
 // splitAliases returns one path of each file, and the others. A path that is an alias on one server is one on all
@@ -195,41 +253,66 @@ func join(names []*listedName) map[inode]*listedName {
 //
 // It keeps a path that passes no symlink. If that does not settle it, as on XRootD, which does not tell, the path is pinned:
 // should it be a link that moves, its jobs fail.
-func (svc *Service) splitAliases(ctx context.Context, listed []listedFile) (files, others []*api.File, _ error) {
+func splitAliases(ctx context.Context, listed []listedFile, fetchHashes hashFetcher) (files, others []*api.File, _ error) {
 	names := namesOf(listed)
-	earliest := join(names)
-	var disputed []*api.File
+	for again := true; again; {
+		join(names)
+		var err error
+		if again, err = compareDoubted(ctx, names, fetchHashes); err != nil {
+			return nil, nil, err
+		}
+		slices.SortStableFunc(names, func(a, b *listedName) int { return cmp.Compare(a.torn(), b.torn()) })
+	}
 	for _, n := range names {
-		kept, inodes := n.kept(), n.inodes()
-		inDispute := len(inodes) > 1 && slices.ContainsFunc(inodes, func(i inode) bool { return earliest[i] != kept })
+		if err := n.checkCopies(); err != nil {
+			return nil, nil, err
+		}
 		for _, f := range n.copies {
-			if kept == n {
+			if n.first == nil {
 				files = append(files, f.File)
-			} else if others = append(others, f.File); inDispute {
-				disputed = append(disputed, proto.CloneOf(f.File))
+			} else {
+				others = append(others, f.File)
 			}
 		}
-		if f := kept.copies[0]; kept != n && kept.linked == n.linked {
+		if f := n.kept().copies[0]; n.pins() {
 			f.Pinned, f.OtherNames = true, api.AddOtherNames(f.GetOtherNames(), n.path())
 		}
 	}
-	return files, others, svc.checkAliases(ctx, disputed)
+	return files, others, nil
 }
 
-// checkAliases refuses to leave out paths that are links at only some origins, unless all their copies are seen to be equal.
-func (svc *Service) checkAliases(ctx context.Context, copies []*api.File) error {
-	files, err := distinct(copies)
-	if err != nil {
-		return err
-	}
-	svc.fetchHashes(ctx, files)
-	for _, f := range files {
-		const disputed = "%q is a link to another of these files at only some of %v, and its copies %s"
-		if string(f.GetHash()) == api.CopiesDiffer {
-			return invalid(disputed, f.GetPath(), f.GetOrigins(), "differ: wait for the mirror to catch up")
-		} else if len(f.GetHash()) == 0 || slices.ContainsFunc(f.GetOrigins(), func(o string) bool { return f.GetStamps()[o] == 0 }) {
-			return invalid(disputed, f.GetPath(), f.GetOrigins(), "could not be compared in time: name only one path to each file")
+// A hashFetcher gives each file the hash of its copies, api.CopiesDiffer, or none.
+type hashFetcher func(context.Context, []*api.File)
+
+// compareDoubted compares the copies of the doubted names for which that has not been done, and reports whether any differ.
+func compareDoubted(ctx context.Context, names []*listedName, fetchHashes hashFetcher) (torn bool, _ error) {
+	var files []*api.File
+	for _, n := range names {
+		if !n.doubted || n.compared != nil {
+			continue
 		}
+		var copies []*api.File
+		for _, f := range n.copies {
+			copies = append(copies, proto.CloneOf(f.File))
+		}
+		one, err := distinct(copies)
+		if err != nil {
+			return false, err
+		}
+		n.compared, files = one[0], append(files, one[0])
+	}
+	fetchHashes(ctx, files)
+	return slices.ContainsFunc(files, func(f *api.File) bool { return string(f.GetHash()) == api.CopiesDiffer }), nil
+}
+
+// checkCopies refuses to take names for one file on the word of copies that were not seen to be equal.
+func (n *listedName) checkCopies() error {
+	const disputed = "%q is the same file as another of these at only some of %v, or on only some data servers, and its copies %s"
+	f := n.compared
+	if n.torn() == 1 && !n.follows {
+		return invalid(disputed, f.GetPath(), f.GetOrigins(), "differ: wait for the mirror to catch up")
+	} else if n.doubted && (len(f.GetHash()) == 0 || slices.ContainsFunc(f.GetOrigins(), func(o string) bool { return f.GetStamps()[o] == 0 })) {
+		return invalid(disputed, f.GetPath(), f.GetOrigins(), "could not be compared in time: name only one path to each file")
 	}
 	return nil
 }

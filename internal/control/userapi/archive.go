@@ -55,7 +55,7 @@ func (ls *lister) listArchive(ctx context.Context, paths []string) (files, alias
 			return nil, nil, tooManyListed()
 		}
 	}
-	if files, aliases, err = ls.splitAliases(ctx, listed); err != nil {
+	if files, aliases, err = splitAliases(ctx, listed, ls.fetchHashes); err != nil {
 		return nil, nil, err
 	}
 	if files, err = distinct(files); err == nil {

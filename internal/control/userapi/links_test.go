@@ -194,3 +194,29 @@ func TestAliasesDoNotUseUpWhatAnAddCompares(t *testing.T) {
 		t.Errorf("the add did not compare the copies: %v", files)
 	}
 }
+
+func TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	mirror := t.TempDir()
+	for top, newest := range map[string]string{g.Archive: "v2", mirror: "v1"} {
+		for _, folder := range []string{"soft", "hard"} {
+			g.Write(top, folder+"/v1", []byte("one"))
+			g.Write(top, folder+"/v2", []byte("two"))
+		}
+		g.check(os.Symlink(newest, top+"/soft/latest"))
+		g.hardLink(top, "hard/latest", "hard/"+newest)
+		g.Write(top, "apart/"+newest, []byte(newest))
+		g.hardLink(top, "apart/2027", "apart/"+newest) // the likeliest to be a file's own name
+	}
+	g.addOrigin("b", mirror)
+	for _, folder := range []string{"soft", "hard", "apart"} {
+		var paths []string
+		for _, f := range g.entries(g.add(folder)) {
+			paths = append(paths, strings.TrimPrefix(f.GetPath(), folder+"/"))
+		}
+		if fmt.Sprint(paths) != "[v1 v2]" {
+			t.Errorf("%s has %v", folder, paths)
+		}
+	}
+}
