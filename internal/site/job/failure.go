@@ -76,7 +76,7 @@ func Explain(report *api.Report, err error) {
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
 	case grids:
 		report.LostParts, _ = errors.AsType[lostParts](err)
-	case diskFault(err) || errors.Is(err, errNoRepository) || sandbox.HostAtFault(err):
+	case diskFault(err) || errors.Is(err, errNoRepository) || errors.Is(err, errSilent) || sandbox.HostAtFault(err):
 		report.Fault = api.Fault_FAULT_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED

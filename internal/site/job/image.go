@@ -55,7 +55,7 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 		if !offered {
 			return t, fmt.Errorf("this machine does not offer CVMFS repository %s", repo)
 		}
-		if err := CheckRepository(dir); err != nil {
+		if _, err := unlessSilent(a, dir, func() (string, error) { return dir, CheckRepository(dir) }, nil); err != nil {
 			return t, err
 		}
 		t.Mounts[CVMFSRoot+repo] = dir
@@ -72,7 +72,13 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 		if a.runner.cfg.Apptainer == "" {
 			return t, errors.New("this machine has no Apptainer, which --image needs")
 		}
-		for _, path := range apptainerFiles(a.runner.cfg.Apptainer, homes()) {
+		files, err := unlessSilent(a, "Apptainer's folders, or its account's home", func() ([]string, error) {
+			return apptainerFiles(a.runner.cfg.Apptainer, homes()), nil
+		}, nil)
+		if err != nil {
+			return t, err
+		}
+		for _, path := range files {
 			t.Mounts[path] = path
 		}
 	}
@@ -97,12 +103,11 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 		file, check = filepath.Join(tree.Dir, tree.Files[0].Name), func() error { return tree.Check(tree.Files[0]) }
 	}
 	t.Image = file
-	boxes := a.runner.cfg.Sandboxes
-	box, err := boxes.Acquire(t)
+	box, err := a.buildBox(t)
 	if err != nil {
 		return err
 	}
-	defer boxes.Discard(box)
+	defer a.runner.cfg.Sandboxes.Discard(box)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	diskFull, signalled := a.runner.disk.watch(ctx, box), box.WatchSignals()
@@ -175,10 +180,14 @@ func (a *Attempt) unpackSIF(ctx context.Context, box *sandbox.Sandbox) error {
 
 // inImage has Apptainer run the command, if the job has an image. Apptainer
 // passes on the environment, signals and the exit code.
-func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
+func (a *Attempt) inImage(cmd sandbox.Command) (sandbox.Command, error) {
 	if !a.hasImage() {
-		return cmd
+		return cmd, nil
 	}
+	return unlessSilent(a, "the image at "+a.imageRoot, func() (sandbox.Command, error) { return a.byApptainer(cmd), nil }, nil)
+}
+
+func (a *Attempt) byApptainer(cmd sandbox.Command) sandbox.Command {
 	image := a.b.GetProgram().GetImagePath()
 	if image == "" {
 		image = a.box.Image()

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,10 +70,27 @@ func (a *Attempt) acquire(tenant sandbox.Tenant) error {
 
 // newBox gets the attempt an empty sandbox.
 func (a *Attempt) newBox() (err error) {
-	if a.box, err = a.runner.cfg.Sandboxes.Acquire(a.shows); err == nil {
+	if a.box, err = a.buildBox(a.shows); err == nil {
 		a.signalled = a.box.WatchSignals()
 	}
 	return err
+}
+
+// buildBox returns a sandbox that is ready to run programs.
+func (a *Attempt) buildBox(t sandbox.Tenant) (*sandbox.Sandbox, error) {
+	boxes := a.runner.cfg.Sandboxes
+	folders := slices.Concat([]string{"each --mount"}, slices.Sorted(maps.Values(t.Mounts)), slices.Sorted(maps.Keys(t.Software)))
+	return unlessSilent(a, "a sandbox that shows "+strings.Join(folders, ", "), func() (*sandbox.Sandbox, error) {
+		box, err := boxes.Acquire(t)
+		if err != nil {
+			return nil, err
+		}
+		if err := box.Ready(); err != nil {
+			boxes.Discard(box)
+			return nil, err
+		}
+		return box, nil
+	}, boxes.Discard)
 }
 
 // setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.

@@ -42,7 +42,7 @@ type resident struct {
 }
 
 // startResident runs cmd in the sandbox until it ends or is stopped.
-func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandbox.Command) sandbox.Command) (*resident, error) {
+func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandbox.Command) (sandbox.Command, error)) (*resident, error) {
 	r := &resident{box: box, steering: make(chan sandbox.Steer), asked: make(chan struct{}), ended: make(chan struct{})}
 	dir := filepath.Join(box.Inputs(), pipesDir)
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
@@ -57,10 +57,14 @@ func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandb
 	}
 	r.stdout.set(cmd.Stdout)
 	r.stderr.set(cmd.Stderr)
-	cmd = inImage(sandbox.Command{
+	cmd, err := inImage(sandbox.Command{
 		Args: cmd.Args, Memory: cmd.Memory, Disk: cmd.Disk, Threads: cmd.Threads, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
 		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name())),
 	})
+	if err != nil {
+		r.closePipes()
+		return nil, err
+	}
 	ctx, kill := context.WithCancel(context.Background())
 	r.kill = kill
 	go func() {

@@ -60,7 +60,11 @@ func (e ending) failure() error {
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
 	return a.runWith(ctx, args, saveAfter, func(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
-		return a.box.Run(ctx, a.inImage(cmd))
+		cmd, err := a.inImage(cmd)
+		if err != nil {
+			return sandbox.Result{}, err
+		}
+		return a.box.Run(ctx, cmd)
 	})
 }
 
@@ -68,8 +72,7 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Duration,
 	carryOut func(context.Context, sandbox.Command) (sandbox.Result, error),
 ) (ending, error) {
-	// The time that a new sandbox takes is not the program's.
-	if err := cmp.Or(a.box.Ready(), context.Cause(ctx)); err != nil {
+	if err := context.Cause(ctx); err != nil {
 		return ending{}, err
 	}
 	if err := a.listInputs(); err != nil {

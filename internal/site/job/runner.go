@@ -46,6 +46,8 @@ type Config struct {
 	// StartTime is how long a program may take to catch its signals; 0 is 30 s.
 	// On an overloaded machine even a small one has been seen to need several seconds.
 	StartTime time.Duration
+	// MountTime is the least that the machine's folders may take to answer before a program starts; 0 is 30 s.
+	MountTime time.Duration
 	// StreamSlack and StopSlack lengthen the stalls of a read, and the stops of a program, that spoil a run. They are
 	// for tests of other things, which a starved machine would otherwise fail.
 	StreamSlack, StopSlack time.Duration
@@ -59,6 +61,7 @@ type Config struct {
 type Runner struct {
 	late     lateness
 	disk     diskWatch
+	silences silences
 	cfg      Config
 	streams  stream.Server
 	software *software
@@ -73,7 +76,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	if err := sandbox.RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
-	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
+	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, answerTime), cmp.Or(cfg.MountTime, 30*time.Second)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
 	r.streams.Slack = cfg.StreamSlack
 	r.parking.boxes, r.parking.software = cfg.Sandboxes, r.software

@@ -278,7 +278,7 @@ func (c *Sandbox) Ready() error {
 	return nil
 }
 
-// awaitSupervisor returns once a new supervisor has built the sandbox. The caller fetches inputs meanwhile.
+// awaitSupervisor returns once a new supervisor has built the sandbox.
 func (c *Sandbox) awaitSupervisor() error {
 	if c.ready {
 		return nil
@@ -314,7 +314,11 @@ func (c *Sandbox) destroy() {
 	if c.link != nil {
 		c.link.close()
 	}
-	if c.supervisor != nil && c.mayStick {
+	building := c.supervisor != nil && c.isolated && !c.ready // it may wait for a mount that hangs
+	if building {
+		_ = c.supervisor.Kill() // it may have ended
+	}
+	if building || c.supervisor != nil && c.mayStick {
 		awaitOrLeave(c.supervisor)
 	} else if c.supervisor != nil {
 		if end, err := c.supervisor.Wait(); !c.isolated && (c.broken || err != nil || !end.Success()) {
