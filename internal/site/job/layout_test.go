@@ -53,3 +53,39 @@ func TestAJobThatGetsNoSandboxIsNotBlamed(t *testing.T) {
 		t.Errorf("the fault is %v", o.GetFault())
 	}
 }
+
+func TestALinkThatIsSwappedUnderARunSpoilsIt(t *testing.T) {
+	for _, mount := range []string{"", "/calib", "/calib/sub"} {
+		t.Run("mount"+mount, func(t *testing.T) {
+			site := newSite(t, "token", "v1/sub/a", "v2/sub/b", "1.log", "2.log", "keys.1/token", "keys.2/token")
+			point := func(name, to string) error {
+				return cmp.Or(os.Symlink(to, site+"/new"), os.Rename(site+"/new", site+"/"+name))
+			}
+			must(t, cmp.Or(point("calib", "v1"), point("log", "1.log"), point("keys", "keys.1")))
+			m := newMachine(t, func(box *sandbox.Config, _ *Config) {
+				box.Mounts, box.Hide = []string{site + mount}, []string{site + "/token", site + "/keys/token"}
+			})
+			needsIsolation(m)
+			m.runDisturbed(shell(pause), Options{}, func(*Attempt) {
+				must(t, cmp.Or(point("calib", "v1"), point("log", "2.log"), point("keys", "keys.2"), os.RemoveAll(site+"/keys.1")))
+			}).gives(nil)
+			m.runDisturbed(shell(pause), Options{}, func(*Attempt) {
+				must(t, cmp.Or(point("calib", "v2"), os.RemoveAll(site+"/v1")))
+			}).ends(machineAtFault, "calib was replaced")
+			m.run(shell("ls " + site + "/calib/sub/")).gives(map[string]string{"stdout": "b\n"})
+		})
+	}
+}
+
+func TestAFolderThatIsReplacedOnADiskWithNoBlockDeviceSpoilsARun(t *testing.T) {
+	site, err := os.MkdirTemp("/dev/shm", "tess-test-")
+	must(t, err)
+	defer os.RemoveAll(site)
+	must(t, cmp.Or(os.Chmod(site, 0o755), sandbox.MkdirAll(site+"/calib/a"), sandbox.MkdirAll(site+"/new/b")))
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site + "/calib"} })
+	needsIsolation(m)
+	m.runDisturbed(shell(pause), Options{}, func(*Attempt) {
+		must(t, cmp.Or(os.RemoveAll(site+"/calib"), os.Rename(site+"/new", site+"/calib")))
+	}).ends(machineAtFault, "calib was replaced")
+	m.run(shell("ls " + site + "/calib")).gives(map[string]string{"stdout": "b\n"})
+}

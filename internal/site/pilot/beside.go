@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/moby/sys/mountinfo"
+
+	"example.org/tess/internal/site/sandbox"
 )
 
 // otherPilots lists the folders of the pilots whose --dir is in crowd. One that has the default may be yet to make its own.
@@ -30,7 +32,7 @@ func otherPilots(crowd, own string) (dirs, far []string) {
 		if entry.Type().IsRegular() {
 			continue
 		}
-		switch work, disk := resolveNear(filepath.Join(dir, filepath.Base(own)), disks); {
+		switch work, disk := sandbox.ResolveNear(filepath.Join(dir, filepath.Base(own)), disks, nil); {
 		case work == "" || work == self || disk == "autofs":
 		case disk == "":
 			dirs = append(dirs, work)
@@ -44,32 +46,4 @@ func otherPilots(crowd, own string) (dirs, far []string) {
 // under reports whether path is dir or lies below it.
 func under(path, dir string) bool {
 	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
-}
-
-// resolveNear follows the links in a full path until that enters one of disks, whose type it then returns.
-// For a path that leads nowhere before that it returns nothing.
-func resolveNear(path string, disks map[string]string) (resolved, disk string) {
-	const mostLinks = 40 // as in Linux
-	at, links := "/", 0
-	for rest := path; rest != ""; {
-		var name string
-		name, rest, _ = strings.Cut(rest, "/")
-		next := filepath.Join(at, name)
-		if disk := disks[next]; disk != "" {
-			return filepath.Join(next, rest), disk
-		}
-		if _, err := os.Lstat(next); err != nil || links > mostLinks {
-			return "", ""
-		}
-		to, err := os.Readlink(next)
-		if err != nil { // it is no link
-			at = next
-			continue
-		}
-		if filepath.IsAbs(to) {
-			at = "/"
-		}
-		rest, links = to+"/"+rest, links+1
-	}
-	return at, ""
 }

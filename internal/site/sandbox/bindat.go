@@ -97,7 +97,7 @@ func rebuild(plan []mount, who identity, mounts mountTable, dir string, empty mo
 		if disk := mounts[from]; disk != nil && entry.IsDir() {
 			kept = append(kept, mount{Source: from, Target: at, Entry: true, Apart: true, file: fileID{unix.Mkdev(uint32(disk.Major), uint32(disk.Minor)), uint64(disk.ID), unix.StatxTimestamp{}}}) //nolint:gosec // none is negative
 		} else if to, err := os.Readlink(from); err == nil {
-			kept = append(kept, mount{Kind: symlink, Source: to, Target: at})
+			kept = append(kept, mount{Kind: symlink, Source: to, Target: at, name: from})
 		} else {
 			kept = append(kept, mount{Source: from, Target: at, Entry: true, file: identify(from)})
 		}

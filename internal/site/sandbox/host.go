@@ -20,6 +20,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"example.org/tess/internal/platform/localpath"
 )
 
 // Config describes what jobs on this machine may see.
@@ -47,7 +49,9 @@ type Config struct {
 // Host hands out sandboxes. It is safe for concurrent use.
 type Host struct {
 	dir       string
-	mounts    []mount
+	system    []mount
+	shared    []string // Config.Mounts, in full
+	mounts    []mount  // the plan of both at the start
 	secrets   *secrets
 	who       identity
 	maxIdle   int
@@ -85,11 +89,17 @@ func New(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{dir: dir, maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir)}
+	h := &Host{dir: dir, system: systemMounts(), maxIdle: cfg.MaxIdle, dated: datesEveryWrite(dir)}
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}
-	if h.mounts, err = planMounts(cfg.Mounts); err != nil {
+	for _, path := range cfg.Mounts {
+		if path, err = localpath.Abs(path); err != nil {
+			return nil, err
+		}
+		h.shared = append(h.shared, path)
+	}
+	if h.mounts, err = planMounts(h.system, h.shared); err != nil {
 		return nil, err
 	}
 	if h.secrets, err = newSecrets(cfg, dir, h.who, h.mounts); err != nil {

@@ -157,14 +157,18 @@ func (h *Host) hostMounts(t Tenant) ([]mount, error) {
 }
 
 // withMounts plans the host's mounts and a tenant's, secrets and all.
-func (h *Host) withMounts(mounts map[string]string) ([]mount, error) {
-	plan := slices.Clone(h.mounts)
+func (h *Host) withMounts(mounts map[string]string) (plan []mount, err error) {
+	if h.isolation != nil {
+		plan = slices.Clone(h.mounts)
+	} else if plan, err = planMounts(h.system, h.shared); err != nil {
+		return nil, err
+	}
 	for _, target := range slices.Sorted(maps.Keys(mounts)) {
 		source, err := resolve(mounts[target])
 		if err != nil {
 			return nil, err
 		}
-		plan = append(plan, mount{Source: source, Target: target, Shared: true})
+		plan = append(plan, mount{Source: source, Target: target, Shared: true, name: mounts[target]})
 	}
 	return plan, nil
 }
@@ -198,7 +202,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 	}
 	plan, err = c.makeDirs(plan)
 	if err == nil && c.isolated {
-		c.bound.watch(plan, c.dir)
+		err = c.bound.watch(plan, c.dir)
 	}
 	if err == nil {
 		err = c.startSupervisor(h, plan)

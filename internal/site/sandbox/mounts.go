@@ -50,6 +50,8 @@ type mount struct {
 	Own bool
 	// file tells what was at Source when the mount was planned, if that may be replaced.
 	file fileID
+	// name is the host's path of an entry that is a link, or the one by which a folder was asked for. Its links may be replaced.
+	name string
 }
 
 func resolve(path string) (string, error) {
@@ -65,9 +67,9 @@ func within(path, dir string) bool {
 	return strings.HasPrefix(path, dir) && (len(path) == len(dir) || path[len(dir)] == '/')
 }
 
-// planMounts lists what every sandbox of a host shows.
-func planMounts(shared []string) ([]mount, error) {
-	plan := systemMounts()
+// planMounts adds to the system's mounts the shared folders, by their full paths, as their links lead now.
+func planMounts(system []mount, shared []string) ([]mount, error) {
+	plan := slices.Clone(system)
 	for _, path := range shared {
 		source, err := resolve(path)
 		if err != nil {
@@ -76,10 +78,10 @@ func planMounts(shared []string) ([]mount, error) {
 		if source == "/" || within(source, "/proc") || within(source, jobRoot) || source == "/dev" {
 			return nil, fmt.Errorf("cannot show %s to jobs: they have their own; name the folders that they need", path)
 		}
-		plan = append(plan, mount{Source: source, Target: source, Shared: true})
+		plan = append(plan, mount{Source: source, Target: source, Shared: true, name: path})
 		// Software is found under either name, unless a mount shows the link already.
-		if abs, _ := localpath.Abs(path); abs != source && !shown(plan, abs) {
-			plan = append(plan, mount{Kind: symlink, Source: source, Target: abs})
+		if path != source && !shown(plan, path) {
+			plan = append(plan, mount{Kind: symlink, Source: source, Target: path})
 		}
 	}
 	return plan, nil

@@ -1,7 +1,11 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,13 +18,17 @@ import (
 // boundFolders notices that. It is safe for concurrent use.
 type boundFolders struct {
 	mu       sync.Mutex
-	was      map[string]inode // by the host's path
+	was      map[string]inode  // by the host's path
+	links    map[string]string // likewise, their texts
 	looked   time.Time
 	replaced error
 }
 
 // An inode is not given to another file while a mount holds it.
 type inode struct{ device, number uint64 }
+
+// subvolume is the number of the root of each btrfs subvolume, which has a device of its own.
+const subvolume = 256
 
 // inodeAt asks no server about a disk that has been mounted at path.
 func inodeAt(path string) (_ inode, folder bool, err error) {
@@ -29,27 +37,72 @@ func inodeAt(path string) (_ inode, folder bool, err error) {
 	return inode{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino}, s.Mode&unix.S_IFMT == unix.S_IFDIR, err
 }
 
-// watch notes the folders that a plan binds, on the disk of the sandbox's folder dir or on a block device.
+// watch notes the folders that a plan binds, and the links that lead to folders, on local disks and on that of the sandbox's folder dir.
 // The numbers of a network's files need not last, and a look at them may hang.
-func (b *boundFolders) watch(plan []mount, dir string) {
-	onTop := map[string]mount{}
+func (b *boundFolders) watch(plan []mount, dir string) error {
+	mounts, err := readMounts()
+	if err != nil {
+		return err
+	}
+	far, onTop := mounts.farDisks(dir), map[string]mount{}
 	for _, m := range plan {
 		onTop[m.Target] = m
 	}
 	own, _, _ := inodeAt(dir) // no file is on device 0
-	b.was = map[string]inode{}
+	local := func(path string, at inode) bool {
+		if at.device == own.device || unix.Major(at.device) != 0 {
+			return true
+		}
+		_, disk := ResolveNear(path, far, nil)
+		return disk == ""
+	}
+	b.was, b.links = map[string]inode{}, map[string]string{}
 	for _, m := range onTop {
 		if m.Kind != readOnly || m.Apart || !m.Entry && !m.Shared {
 			continue
 		}
-		if at, folder, err := inodeAt(m.Source); err == nil && folder && (at.device == own.device || unix.Major(at.device) != 0) {
+		if at, folder, err := inodeAt(m.Source); err == nil && folder && local(m.Source, at) {
 			b.was[m.Source] = at
 		}
 	}
+	for _, m := range plan {
+		switch {
+		case !filepath.IsAbs(m.name):
+		case m.Kind == symlink:
+			b.watchLink(plan, m, far)
+		default:
+			if now, disk := ResolveNear(m.name, far, b.links); disk == "" && now != m.Source { // since it was planned
+				b.replaced = errReplaced(m.name)
+			}
+		}
+	}
+	return nil
 }
 
-// Outdated returns an error once the host has replaced a folder that the sandbox shows. The answer
-// may be as old as maxAge. A folder that was only removed does not count. It may be called during Run.
+// watchLink notes an entry that is a link, if programs may find by it a folder that the host can empty.
+func (b *boundFolders) watchLink(plan []mount, link mount, far map[string]string) {
+	end := link.Source
+	if !filepath.IsAbs(end) {
+		end = filepath.Dir(link.name) + "/" + end
+	}
+	end, disk := ResolveNear(end, far, nil)
+	if disk == "" {
+		if _, folder, err := inodeAt(end); err != nil || !folder {
+			return
+		}
+	}
+	bound := func(m mount) bool { _, folder := b.was[m.Source]; return folder && within(m.Source, end) }
+	if len(targets(plan, end)) > 0 || slices.ContainsFunc(plan, bound) {
+		b.links[link.name] = link.Source
+	}
+}
+
+func errReplaced(path string) error {
+	return fmt.Errorf("the machine's folder %s was replaced during the run, which may have found it empty", path)
+}
+
+// Outdated returns an error once the host has replaced a folder that the sandbox shows, or a link to one. The answer
+// may be as old as maxAge. One that was only removed does not count. It may be called during Run.
 func (c *Sandbox) Outdated(maxAge time.Duration) error {
 	b := &c.bound
 	b.mu.Lock()
@@ -59,9 +112,13 @@ func (c *Sandbox) Outdated(maxAge time.Duration) error {
 	}
 	b.looked = time.Now()
 	for path, was := range b.was {
-		if now, _, err := inodeAt(path); err == nil && now.device == was.device && now != was {
-			b.replaced = fmt.Errorf("the machine's folder %s was replaced during the run, which may have found it empty", path)
-			break
+		if now, _, err := inodeAt(path); err == nil && now != was && (now.device == was.device || now.number == subvolume && was.number == subvolume) {
+			b.replaced = errReplaced(path)
+		}
+	}
+	for path, was := range b.links {
+		if now, err := os.Readlink(path); now != was && (err == nil || errors.Is(err, unix.EINVAL)) { // or it is no link now
+			b.replaced = errReplaced(path)
 		}
 	}
 	return b.replaced
