@@ -21,6 +21,7 @@ import (
 // the user's is alive in it, so its directories can be handled without races.
 // It is not safe for concurrent use.
 type Sandbox struct {
+	owner      *Host
 	dir        string
 	tenant     Tenant
 	isolated   bool
@@ -174,7 +175,7 @@ func (h *Host) withMounts(mounts map[string]string) (plan []mount, err error) {
 }
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {
-	c := &Sandbox{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, keep: map[string]bool{}}
+	c := &Sandbox{owner: h, dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
 	plan, err := h.hostMounts(t)
 	if err != nil {
@@ -274,12 +275,22 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 func (c *Sandbox) Ready() error {
 	if err := c.awaitSupervisor(); err != nil {
 		c.broken = true
-		if len(c.tenant.Software) == 0 { // or it may come of where that is shown
+		if len(c.tenant.Software) == 0 || c.owner.failsWithoutSoftware(c.tenant) { // or it comes of where that is shown
 			err = hostFault{err}
 		}
 		return fmt.Errorf("the sandbox failed: %w", err)
 	}
 	return nil
+}
+
+func (h *Host) failsWithoutSoftware(t Tenant) bool {
+	t.Software = nil
+	c, err := h.build(t)
+	if err != nil {
+		return true
+	}
+	defer c.destroy()
+	return c.awaitSupervisor() != nil
 }
 
 // awaitSupervisor returns once a new supervisor has built the sandbox.

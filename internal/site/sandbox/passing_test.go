@@ -114,8 +114,9 @@ func TestAPilotThatStartsAgainIsHiddenAgain(t *testing.T) {
 	}
 }
 
-// takeRequests plays a FUSE server that starts, and then takes each request and answers none. No signal ends the wait for that.
-func takeRequests(fd int) {
+// takeRequests plays a FUSE server that starts, and then answers each request with errno.
+// With 0 it takes each and answers none. No signal ends the wait for that.
+func takeRequests(fd int, errno unix.Errno) {
 	const start = 26
 	request, order := make([]byte, 1<<21), binary.NativeEndian
 	for {
@@ -135,6 +136,9 @@ func takeRequests(fd int) {
 				order.PutUint32(reply[at:], value)
 			}
 			_, _ = unix.Write(fd, reply)
+		} else if errno != 0 {
+			reply := order.AppendUint32(order.AppendUint32(nil, 16), -uint32(errno))
+			_, _ = unix.Write(fd, append(reply, request[8:16]...)) // some requests take no answer
 		}
 	}
 }
@@ -144,7 +148,7 @@ func TestASandboxEndsThoughADiskNeverAnswers(t *testing.T) {
 		return
 	}
 	data := t.TempDir()
-	go takeRequests(int(mountSilent(t, data+"/disk").Fd()))
+	go takeRequests(int(mountSilent(t, data+"/disk").Fd()), 0)
 	defer unix.Unmount(data+"/disk", unix.MNT_FORCE|unix.MNT_DETACH) //nolint:errcheck // it frees all who wait
 	h := newHost(t, Config{Mounts: []string{data}, Known: listing(data + "/disk/work")})
 	closed := make(chan struct{})
@@ -170,5 +174,22 @@ func TestAPilotThatStartsOnADiskBesideIsHiddenFromTheNextJob(t *testing.T) {
 	put(t, pool+"/b/work/job", "secret")
 	if got := shell(t, acquire(t, h, "ada"), "cd "+pool+"; cat b/work/job b/notes"); got != "notes" {
 		t.Errorf("a job reads %q", got)
+	}
+}
+
+func TestADiskBesideMayFailWithAnyError(t *testing.T) {
+	if !inOwnNamespaces(t) {
+		return
+	}
+	for _, errno := range []unix.Errno{unix.EKEYEXPIRED, unix.ESHUTDOWN} {
+		data := t.TempDir()
+		put(t, data+"/notes", "notes")
+		go takeRequests(int(mountSilent(t, data+"/disk").Fd()), errno)
+		h := newHost(t, Config{
+			Dir: data + "/own", Mounts: []string{data}, Crowd: data, Others: func() []string { return nil }, Far: func() []string { return []string{data + "/disk/work"} },
+		})
+		if got := shell(t, acquire(t, h, "ada"), "cat "+data+"/notes"); got != "notes" {
+			t.Errorf("with %v a job reads %q", errno, got)
+		}
 	}
 }

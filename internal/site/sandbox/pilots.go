@@ -53,10 +53,15 @@ func coverPilots(folders []mount) error {
 	for i, m := range folders {
 		answered[i], covered[i] = make(chan struct{}), make(chan error, 1)
 		go func() {
-			_, _ = os.Lstat(m.Target) // the mount meets the same error
+			_, lookErr := os.Lstat(m.Target)
 			close(answered[i])
 			err := coverPilot(m.Target)
-			for covered[i] <- err; dead(err); err = coverPilot(m.Target) {
+			// Another disk may have any word for its failure, as for a ticket that has run out.
+			if failed := dead(err) || m.Apart && lookErr != nil && !unreachable(lookErr); !failed {
+				covered[i] <- err
+				return
+			}
+			for covered[i] <- nil; err != nil && !unreachable(err); err = coverPilot(m.Target) {
 				time.Sleep(look)
 			}
 		}()
@@ -66,7 +71,7 @@ func coverPilots(folders []mount) error {
 		if m.Apart && !closedWithin(answered[i], &left, look) {
 			continue
 		}
-		if err := <-covered[i]; err != nil && !dead(err) && !unreachable(err) {
+		if err := <-covered[i]; err != nil && !unreachable(err) {
 			return fmt.Errorf("cover %s: %v", m.Target, err) //nolint:errorlint // another disk's error is no refusal of namespaces
 		}
 	}

@@ -68,3 +68,23 @@ func TestAFolderThatOnlyJobsMayEnterIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSoftwareIsBlamedOnlyIfASandboxCanBeBuiltWithoutIt(t *testing.T) {
+	h, gone := newHost(t, Config{}), t.TempDir()+"/gone"
+	hostAtFault := func(software string) bool {
+		c, err := h.Acquire(Tenant{User: "ada", Software: map[string]string{"/opt/tools": software}})
+		must(t, err)
+		defer h.Release(c)
+		if err = c.Ready(); err == nil {
+			t.Fatal("it was built")
+		}
+		return HostAtFault(err)
+	}
+	if hostAtFault(gone) {
+		t.Error("the host is blamed for the software")
+	}
+	h.system = append(h.system, mount{Source: gone, Target: "/site"})
+	if !hostAtFault(t.TempDir()) {
+		t.Error("the software is blamed for the host")
+	}
+}
