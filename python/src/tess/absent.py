@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from pathlib import PurePath
 from typing import Any, ClassVar, NoReturn, Self
 
+from tess.view import notes
+
 
 class Absent:
     """Stands for a value that a job cannot have. Any use of it fails with the reason."""
@@ -14,12 +16,15 @@ class Absent:
     def __init__(self, reason: str, kind: type | None = None) -> None:
         self.__dict__.update(_reason=reason, _kind=kind)
 
-    def _fail(self, *_arguments: object, **_options: object) -> NoReturn:
+    def _fail(self) -> NoReturn:
         raise RuntimeError(self.__dict__["_reason"])
 
-    __getattr__ = __setattr__ = __call__ = __bool__ = __len__ = __iter__ = __contains__ = __getitem__ = _fail
-    __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = __reduce_ex__ = _fail
-    __fspath__ = _fail
+    def _use(self, *_arguments: object, **_options: object) -> NoReturn:
+        self._fail()
+
+    __getattr__ = __setattr__ = __call__ = __bool__ = __len__ = __iter__ = __contains__ = __getitem__ = _use
+    __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = __reduce_ex__ = _use
+    __fspath__ = _use
 
     def __getattribute__(self, name: str) -> Any:
         if name == "__class__":  # which isinstance asks for
@@ -27,7 +32,21 @@ class Absent:
         return super().__getattribute__(name)
 
 
-class Label(Absent):
+class AbsentPath(Absent):
+    """Stands for a path. Code that opens one often catches any error, so its use is noted for result() as well."""
+
+    def _fail(self) -> NoReturn:
+        frame = sys._getframe(1)
+        while frame.f_back and frame.f_globals is globals():
+            frame = frame.f_back
+        if frame.f_globals.get("__name__") not in ("logging", "traceback"):  # which only lose a message
+            notes.refusals.add(self.__dict__["_reason"])
+        super()._fail()
+
+    __add__ = __radd__ = __truediv__ = __mod__ = __lt__ = __gt__ = Absent._use
+
+
+class Label(AbsentPath):
     """A caller's path at which compiled code would find nothing. It can be a key, be returned, and give its name."""
 
     reasons: ClassVar[set[str]] = set()
@@ -65,11 +84,11 @@ class Label(Absent):
         return self
 
     __deepcopy__ = __copy__
-    __add__ = __radd__ = __truediv__ = __mod__ = __lt__ = __gt__ = __repr__ = Absent._fail
+    __repr__ = Absent._use
 
 
-def absent_for(reason: str, kind: type | None = None) -> object:
-    return type(f"<{reason}>", (Absent,), {})(reason, kind)  # a TypeError tells only the class
+def absent_for(reason: str, kind: type | None = None, base: type[Absent] = Absent) -> object:
+    return type(f"<{reason}>", (base,), {})(reason, kind)  # a TypeError tells only the class
 
 
 def installed_module(name: str) -> object:

@@ -22,6 +22,13 @@ def is_users(path: str) -> bool:
     return path not in _SHARED and not (path + "/").startswith(theirs)
 
 
+def is_state(path: str) -> bool:
+    """Tell those of them that describe a machine or its Python, and so are not what a user could send."""
+    return path in _SHARED or (path + "/").startswith(
+        ("/dev/", "/proc/", "/sys/", sys.prefix + "/", sys.base_prefix + "/")
+    )
+
+
 def digest_near(module_file: str | None, text: str) -> str | None:
     """Return the digest of a file that a module names, in the working folder or its own."""
     places = (text, os.path.join(os.path.dirname(module_file or ""), text.lstrip("/")))

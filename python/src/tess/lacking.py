@@ -3,23 +3,48 @@
 So the paths come back with the result, and nothing about the caller's folders has to be uploaded.
 """
 
+import glob
 import os
+import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from types import FrameType
+from typing import Any
 
 from tess import files
 
 Lack = tuple[str, int, int]
-"""A path, and for a folder that was listed its inode and how many names it had."""
+"""A path, and for a folder that was listed its inode and how many names it had.
+
+Or a pattern with _PATTERN and how many paths it matched, or with _REFUSED the reason why a path could not be used.
+"""
 
 _NO_FILE = -1
+_PATTERN, _REFUSED = -1, -2
 _ADVICE = "put it in send=, and use its relative name"
 # These look at paths for ends of their own, such as a warning's line of source, and do without what is not there.
 _CURIOUS_PACKAGES = {"importlib", "inspect", "linecache", "numba", "pkgutil", "tempfile", "traceback", "zipimport"}
-_CURIOUS_FUNCTIONS = {"realpath", "resolve", "makedirs", "mkdir", "which"}
+_CURIOUS_FUNCTIONS = {"realpath", "resolve", "makedirs", "mkdir", "which", "report_quietly"}
+
+
+def quiet(hook: Callable[[Any], object]) -> Callable[[Any], None]:
+    """Wrap a hook that prints a traceback. Python's own open the sources from C, where no frame shows the purpose."""
+
+    def report_quietly(error: Any) -> None:
+        hook(error)
+
+    return report_quietly
+
+
+def is_globbing() -> bool:
+    frame: FrameType | None = sys._getframe()
+    while frame and str(frame.f_globals.get("__name__")).partition(".")[0] in ("tess", "glob", "pathlib"):
+        if frame.f_globals["__name__"] == "glob" or frame.f_code.co_name in ("glob", "rglob"):
+            return True
+        frame = frame.f_back
+    return False
 
 
 def _is_incidental() -> bool:
@@ -43,6 +68,28 @@ class Notes:
     _found: set[Lack] = field(default_factory=set)
     _changed: set[str] = field(default_factory=set)
     _folders: set[str] = field(default_factory=set)
+    _named: set[str] = field(default_factory=set)
+    _patterns: set[str] = field(default_factory=set)
+    refusals: set[str] = field(default_factory=set)
+    """Why it could not use a path of the caller's. The code may have caught the error."""
+    at_home: Callable[[str, bool], list[str]] = field(default=lambda path, _is_pattern: [path])
+    """Gives the caller's paths that one of the job's stands for."""
+
+    def named(self, text: str) -> None:
+        """Note a text that was sent. Packages probe a machine's own folders, but a user who names one has a need."""
+        if text.startswith("/") and (start := re.split(r"[*?[{%]", text)[0]) != "/" and not files.is_users(start):
+            self._named.add(start)
+
+    def matched(self, pattern: str) -> None:
+        if pattern not in self._patterns and not _is_incidental():
+            self._patterns.add(pattern)  # first, since the next line leads here again
+            self._found.add((pattern, _PATTERN, len(glob.glob(pattern, recursive=True))))
+
+    def missed_module(self, path: str) -> None:
+        self._found |= {(path, 0, _NO_FILE), (path + ".py", 0, _NO_FILE)}
+
+    def has_changed(self, path: str) -> bool:
+        return path in self._changed or path in self._folders
 
     def missed(self, path: str) -> None:
         self.listed(path, 0, _NO_FILE)
@@ -59,14 +106,18 @@ class Notes:
         scratch = self._folders - set(map(os.path.dirname, self._folders))
         for path, inode, names in list(self._found):
             if names != _NO_FILE:
-                is_own = path in scratch
+                is_own = (os.path.dirname(path) if inode == _PATTERN else path) in scratch
             else:  # compiled code may have made it
-                is_own = path in self._changed or path in self._folders or files.exists(path)
-            if not is_own:
-                yield path, inode, names
+                is_own = self.has_changed(path) or files.exists(path)
+            for theirs in [] if is_own else self.at_home(path, inode == _PATTERN):
+                if theirs != path or files.is_users(theirs) or theirs.startswith(tuple(self._named)):
+                    yield theirs, inode, names
+        yield from ((reason, _REFUSED, 0) for reason in list(self.refusals))
 
 
 def _differs(path: str, inode: int, names: int) -> bool:
+    if inode == _PATTERN:
+        return len(glob.glob(path, recursive=True)) > names
     with suppress(OSError, ValueError):
         if os.stat(path).st_ino == inode:  # the job saw this very folder, which may have grown since
             return False
@@ -77,7 +128,9 @@ def _differs(path: str, inode: int, names: int) -> bool:
 def complaint(lacks: set[Lack]) -> str | None:
     """At home, say what a job lacked that is here."""
     for path, inode, names in sorted(lacks):
-        if files.is_users(path) and _differs(path, inode, names):
-            what = path if names == _NO_FILE else f"all that is in {path}"
+        if inode == _REFUSED:
+            return f"the job caught this error: {path}"
+        if not files.is_state(path) and _differs(path, inode, names):
+            what = path if names == _NO_FILE else f"all that {'matches' if inode == _PATTERN else 'is in'} {path}"
             return f"the job cannot see {what}, which it looked for and this machine has: {_ADVICE}"
     return None

@@ -63,6 +63,10 @@ class Folders:
         """Tell whether a text has the caller's folder of a module, which the job has elsewhere."""
         return any(home + "/" in text + "/" for home, _ in self._hidden)
 
+    def beside(self) -> list[str]:
+        """Return the caller's folders of the modules that were sent, for which the job's own folder stands."""
+        return sorted({home for home, here in self._roots if here == self._start})
+
     def copies(self, sent: dict[str, str]) -> dict[str, str]:
         """Return the job's files and folders by the caller's: those that were sent, and modules' in the software."""
         installed = {home: here for home, here in self._hidden if here != self._start}

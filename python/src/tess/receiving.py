@@ -14,13 +14,13 @@ from types import FunctionType, ModuleType
 from typing import Any, NoReturn
 
 from tess import classes, digests, files, modules
-from tess.absent import Absent, Label, Unsendable, absent_for, installed_module
+from tess.absent import Absent, AbsentPath, Label, Unsendable, absent_for, installed_module
 from tess.modules import globals_of
 from tess.paths import Folders
 from tess.pickler import Pickler, begin_class
 from tess.reach import Reach, is_plain
 from tess.reducers import set_attributes
-from tess.view import View
+from tess.view import View, notes
 
 _kept: list[object] = []  # subclasses, which their base does not keep alive
 
@@ -50,14 +50,17 @@ class _Unpickler(pickle.Unpickler):
             return Label(text) if self.is_native else text
         absent = absent_for(
             f"an import made the path {text} where tess.map was called, and makes {self.moved[text]} in the job, "
-            "and either may be meant: build it inside the function, or import its module there"
+            "and either may be meant: build it inside the function, or import its module there",
+            base=AbsentPath,
         )
         self.withheld[id(absent)] = text, absent
         return absent
 
     def persistent_load(self, written: Any) -> object:
-        if type(written) is str and written in self.moved:
-            return self._moved(written)
+        if type(written) is str:
+            notes.named(written)
+            if written in self.moved:
+                return self._moved(written)
         if type(written) is not list:
             return Label(written) if type(written) is str and self.is_label(written) else written
         serial, *made = written
@@ -176,7 +179,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         if not _matches(os.environ.get(name), variables[name], folders):
             raise RuntimeError(f"an import gives a package the variable {name}, which the job lacks: give it in env=")
     unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
-    view.show(folders.copies(send), is_native)
+    view.show(folders.copies(send), folders.beside(), is_native)
     if is_native:
         near = [*send, *(source.file or "" for source in sources.values())]
         unpickler.is_label = functools.partial(view.only_shows, near=near)
@@ -233,4 +236,6 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     if behaviors:
         importlib.import_module("awkward").behavior.update(behaviors)
     _kept.append(subclasses)
+    notes.refusals.clear()  # those of the comparisons above
+    sys.meta_path.append(view)
     return value, unpickler.adopter.classes
