@@ -86,6 +86,11 @@ func (p placer) place(local string) ([]string, error) {
 			return nil, fmt.Errorf("%w, or --send-as %s=%s, or both", unclear(local, best.name(), other.name()), other.name(), local)
 		}
 	}
+	// A project that was sent as its contents may hold a package of its own name.
+	whole := path.Clean(best.area)
+	if p.isFolder(best.name()) && p.fits(abs, whole) && (!p.fits(abs, best.name()) || p.fits(filepath.Join(abs, best.relative()), best.name())) {
+		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, best.name(), "the top"), whole, local)
+	}
 	if p.condor {
 		return p.placeInput(local, top, names)
 	}
@@ -106,17 +111,7 @@ func (p placer) placeContents(local, abs, top string) ([]string, error) {
 			places = append(places, path.Join(top, end))
 		}
 	}
-	fitting := slices.DeleteFunc(slices.Clone(places), func(place string) bool {
-		for name := range p.entries {
-			if path.Dir(name) != place {
-				continue
-			}
-			if _, err := os.Lstat(filepath.Join(abs, path.Base(name))); err != nil {
-				return true
-			}
-		}
-		return false
-	})
+	fitting := slices.DeleteFunc(slices.Clone(places), func(place string) bool { return !p.fits(abs, place) })
 	switch {
 	case len(fitting) == 1:
 		return fitting, nil
@@ -126,6 +121,19 @@ func (p placer) placeContents(local, abs, top string) ([]string, error) {
 		return nil, fmt.Errorf("%s lacks some of the task's inputs: run this where the task was submitted, or name the files", local)
 	}
 	return places, nil
+}
+
+// fits reports whether a local folder has all the names that one of the task's has.
+func (p placer) fits(abs, folder string) bool {
+	for name := range p.entries {
+		if path.Dir(name) != folder {
+			continue
+		}
+		if _, err := os.Lstat(filepath.Join(abs, path.Base(name))); err != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // placeInput settles the names of a file for the jobs of a submit file, which get only the inputs that they name.

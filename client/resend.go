@@ -243,7 +243,7 @@ func (c *Client) passOn(ctx context.Context, from *resending, retry, merge uint6
 	if err != nil {
 		return nil, err
 	}
-	files, err := spread(from.files)
+	files, err := from.spread()
 	if err != nil {
 		return nil, err
 	}
@@ -261,9 +261,9 @@ func (c *Client) passOn(ctx context.Context, from *resending, retry, merge uint6
 	return c.retryWith(ctx, &api.ControlRequest{Action: "retry", Task: merge, Follows: retry}, r)
 }
 
-// spread replaces each folder whose contents arrive at the top with those contents.
-func spread(files []File) (named []File, _ error) {
-	for _, f := range files {
+// spread replaces each folder whose contents arrive at the top with those contents, less the links that are as they were.
+func (r *resending) spread() (named []File, _ error) {
+	for _, f := range r.files {
 		if f.Name != "." {
 			named = append(named, f)
 			continue
@@ -273,7 +273,10 @@ func spread(files []File) (named []File, _ error) {
 			return nil, err
 		}
 		for _, child := range children {
-			named = append(named, File{Path: localpath.From(f.Path, child.Name()), Name: child.Name()})
+			local := localpath.From(f.Path, child.Name())
+			if target, err := os.Readlink(local); err != nil || target != string(r.entries[child.Name()].GetTarget()) {
+				named = append(named, File{Path: local, Name: child.Name()})
+			}
 		}
 	}
 	return named, nil

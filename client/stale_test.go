@@ -56,6 +56,10 @@ func TestAResendingFindsCopiesUnderAnyName(t *testing.T) {
 		{sent: "ana/fit", changed: "ana/fit", in: "ana", send: ".", want: "ana"},
 		{sent: "run lib/fit", changed: "run lib/fit", in: "lib", send: ".", want: "lib"},
 		{sent: "run ana/init", changed: "ana/run ana/ana/init", in: "ana", send: ".", want: "."},
+		{sent: "run ana/init", changed: "ana/run ana/ana/init", send: "ana", want: "--send-as ana=ana, or --send-as .=ana"},
+		{sent: "cuts ana/cuts", changed: "ana/cuts ana/ana/cuts", send: "ana", want: "--send-as ana=ana, or --send-as .=ana"},
+		{sent: "run ana/init", changed: "ana/run ana/ana/init", in: "ana", send: "ana", want: "ana"},
+		{sent: "ana/run ana/ana/init", changed: "ana/run ana/ana/init", send: "ana", want: "ana"},
 		{sent: "ana/run ana/ana/init", changed: "ana/run ana/ana/init", in: "ana", send: ".", want: "--send-as ana=., or --send-as .=."},
 	} {
 		t.Chdir(t.TempDir())
@@ -172,5 +176,19 @@ func TestAResendingForASubmitFileLeavesNoInputStaleOrMissing(t *testing.T) {
 		if err == nil && r.files[0].Name != c.want || err != nil && (strings.HasPrefix(c.want, ".") || !strings.Contains(err.Error(), c.want)) {
 			t.Errorf("%+v: got %v, %v", c, r, err)
 		}
+	}
+}
+
+func TestAWaitingMergeKeepsTheLinksAtTheTopOfAResentFolder(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeLocal(t, "run", "")
+	if err := errors.Join(os.Symlink("/cvmfs/none.example", "calib"), os.Symlink("run", "moved")); err != nil {
+		t.Fatal(err)
+	}
+	r := &resending{sentFiles: sentOf(t, "run"), files: []File{{Path: ".", Name: "."}}}
+	r.entries["calib"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("/cvmfs/none.example")}
+	r.entries["moved"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("old")}
+	if files, err := r.spread(); err != nil || len(files) != 2 || files[0].Name != "moved" || files[1].Name != "run" {
+		t.Errorf("got %v, %v", files, err)
 	}
 }

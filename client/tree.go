@@ -45,7 +45,7 @@ type tree struct {
 	bytes   int64
 	limits  filetree.Limits
 	links   linkRule
-	root    File     // that is being added
+	roots   []File   // the file that is being added, and the links in it that have been followed to here
 	skip    []string // local paths that are left out of their folders
 
 	earlier map[string]*filetree.Entry // the task's files, if these are laid over them
@@ -97,6 +97,8 @@ const (
 
 func (t *tree) addAll(files []File) error {
 	t.entries = map[string]entry{}
+	// A folder goes before what is named inside it, since it says which of that are links.
+	files = slices.SortedStableFunc(slices.Values(files), func(a, b File) int { return cmp.Compare(depth(a.name()), depth(b.name())) })
 	for _, f := range files {
 		name := f.name()
 		if !fs.ValidPath(name) {
@@ -107,8 +109,8 @@ func (t *tree) addAll(files []File) error {
 			err = errors.New("a path to send is empty: is a variable not set?")
 		} else if f.Path == "" {
 			err = t.put(dataEntry(name, true, f.Data, undated()))
-		} else {
-			t.root = f
+		} else if !t.hasBehindLink(f) {
+			t.roots = []File{f}
 			err = t.follow(f.Path, name, nil)
 		}
 		if missing, ok := errors.AsType[*fs.PathError](err); ok {
@@ -118,6 +120,20 @@ func (t *tree) addAll(files []File) error {
 		}
 	}
 	return nil
+}
+
+func depth(name string) int { return strings.Count(path.Clean("/"+name+"/x"), "/") }
+
+// hasBehindLink reports whether a file arrives already, through a link within a folder that has been added.
+func (t *tree) hasBehindLink(f File) bool {
+	local := localpath.Clean(f.Path)
+	for name := f.name(); strings.Contains(name, "/") && path.Base(name) == filepath.Base(local); {
+		name, local = path.Dir(name), filepath.Dir(local)
+		if e := t.entries[name]; e.GetTarget() != nil && !path.IsAbs(string(e.GetTarget())) {
+			return physical(f.Path) != "" && physical(e.Local) == physical(local)
+		}
+	}
+	return false
 }
 
 // follow adds what local is or points to. above holds the folders being walked, outermost first.
@@ -149,7 +165,7 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	children, err := os.ReadDir(local)
 	for i := 0; i < len(children) && err == nil; i++ {
 		childLocal, childName := localpath.From(local, children[i].Name()), path.Join(name, children[i].Name())
-		if slices.Contains(t.skip, childLocal) {
+		if old := t.entries[childName]; slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) {
 			continue
 		}
 		if target := t.keptLink(childLocal, name, children[i]); target != "" {
@@ -157,7 +173,12 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 			e.Target = []byte(target)
 			err = t.put(e)
 		} else {
+			roots := t.roots
+			if children[i].Type() == fs.ModeSymlink {
+				t.roots = append(t.roots, File{Path: childLocal, Name: childName})
+			}
 			err = t.follow(childLocal, childName, append(above, info))
+			t.roots = roots
 		}
 	}
 	return err
@@ -208,23 +229,24 @@ func (t *tree) wayToEarlier(local, folder, target string) string {
 // wayWithin returns a relative target for a link that arrives in a folder, if it leads to something that is sent with it.
 // A copy in its place would miss what a job writes there.
 func (t *tree) wayWithin(local, folder, target string) string {
-	below := func(local string) string {
-		way, _ := filepath.Rel(physical(t.root.Path), physical(local))
-		return way
+	for i, root := range slices.Backward(t.roots) {
+		below := func(local string) string {
+			way, _ := filepath.Rel(physical(root.Path), physical(local))
+			return way
+		}
+		from, to := below(filepath.Dir(local)), below(local)
+		arrives := path.Join(root.name(), to)
+		switch {
+		case filepath.IsLocal(to) && (arrives == "." || strings.HasPrefix(folder+"/", arrives+"/")): // a loop
+			return ""
+		case i == len(t.roots)-1 && !path.IsAbs(target) && target == path.Clean(target) && filepath.IsLocal(path.Join(from, target)):
+			return target
+		case filepath.IsLocal(to):
+			way, _ := filepath.Rel(folder, arrives)
+			return way
+		}
 	}
-	from, to := below(filepath.Dir(local)), below(local)
-	switch {
-	case !filepath.IsLocal(from) || path.Join(t.root.name(), from) != folder: // it lies behind a link that was followed
-		return ""
-	case to == "." || strings.HasPrefix(from+"/", to+"/"): // a loop
-		return ""
-	case !path.IsAbs(target) && target == path.Clean(target) && filepath.IsLocal(path.Join(from, target)):
-		return target
-	case !filepath.IsLocal(to):
-		return ""
-	}
-	way, _ := filepath.Rel(from, to)
-	return way
+	return ""
 }
 
 // physical returns the absolute path to a file that has no link in it, or "".

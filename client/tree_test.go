@@ -9,7 +9,7 @@ import (
 func TestALinkWithinASentFolderStaysALink(t *testing.T) {
 	dir := t.TempDir()
 	t.Chdir(dir)
-	writeLocal(t, "gen/seed gen/sub/x gen/run/y outside/z", "")
+	writeLocal(t, "gen/seed gen/sub/x gen/run/y outside/z outside/p/w", "")
 	links := []struct{ at, target, sent, want string }{
 		{"gen/run/seed", "../seed", "gen/run/seed", "../seed"},
 		{"gen/run/bin", "../sub", "gen/run/bin", "../sub"},
@@ -17,20 +17,26 @@ func TestALinkWithinASentFolderStaysALink(t *testing.T) {
 		{"gen/run/round", "../../gen/seed", "gen/run/round", "../seed"},
 		{"gen/run/z", "../../outside/z", "gen/run/z", ""},
 		{"gen/ext", "../outside", "gen/ext", ""},
-		{"outside/back", "../gen/run", "gen/ext/back/seed", ""},
+		{"outside/back", "../gen/run", "gen/ext/back", "../run"},
+		{"outside/p/z", "../z", "gen/ext/p/z", "../z"},
 	}
 	for _, l := range links {
 		if err := os.Symlink(l.target, l.at); err != nil {
 			t.Fatal(err)
 		}
 	}
-	sent, err := gather([]File{{Path: "gen"}}, "")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, l := range links {
-		if e := sent.bundle.entries[l.sent]; e.Entry == nil || string(e.GetTarget()) != l.want {
-			t.Errorf("%+v: got %v", l, e.Entry)
+	for _, inner := range []string{"gen", "gen/run", "gen/run/bin/x"} { // which a command spells out
+		sent, err := gather([]File{{Path: inner, Name: inner}, {Path: "gen"}}, "")
+		if err == nil {
+			_, err = sent.bundle.sources()
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, l := range links {
+			if e := sent.bundle.entries[l.sent]; e.Entry == nil || string(e.GetTarget()) != l.want {
+				t.Errorf("beside %s, %+v: got %v", inner, l, e.Entry)
+			}
 		}
 	}
 }

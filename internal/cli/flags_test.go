@@ -57,3 +57,20 @@ func TestAStrayWordDoesNotBecomeTheCommand(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrayWordDoesNotBecomeAMergesCommand(t *testing.T) {
+	for line, stray := range map[string]bool{
+		"merge 1 --send a b --output o -- sh a":    true,
+		"merge 1 --wait true --output o -- sh a":   true,
+		"merge --send a --output o 1 -- sh a -- b": false,
+		"merge 1 --output o sh a":                  false,
+	} {
+		cmd, args, err := newRootCommand().Find(strings.Fields(line))
+		if err != nil || cmd.ParseFlags(args) != nil {
+			t.Fatal(line, err)
+		}
+		if err := cmd.PreRunE(cmd, cmd.Flags().Args()); (err != nil) != stray {
+			t.Errorf("%s: got %v", line, err)
+		}
+	}
+}

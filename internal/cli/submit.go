@@ -77,9 +77,13 @@ func checkNoStrayWord(cmd *cobra.Command, args []string, fromFile bool) error {
 	isValue, switched := args[0] == "true" || args[0] == "false", false
 	cmd.Flags().Visit(func(f *pflag.Flag) { switched = switched || f.NoOptDefVal != "" })
 	if fromFile || slices.Contains(args, "--") || isValue && switched {
-		return fmt.Errorf("%q belongs to no flag: a switch takes no value, other flags take one each, and the command follows --", args[0])
+		return strayWord(args[0])
 	}
 	return nil
+}
+
+func strayWord(word string) error {
+	return fmt.Errorf("%q belongs to no flag: a switch takes no value, other flags take one each, and the command follows --", word)
 }
 
 // gatherTask combines the flags with the file, if one is named.
@@ -223,6 +227,12 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 	resent.addNamedFlag(f)
 	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
 	_ = cmd.MarkFlagRequired("output")
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if cmd.ArgsLenAtDash() > 1 {
+			return strayWord(args[1])
+		}
+		return nil
+	}
 	return onTarget(cmd, false, func(c *client.Client, t target, command []string) error {
 		o.Command, o.Send, resent.send = command, nil, o.Send
 		send, err := resent.files()

@@ -43,8 +43,9 @@ func TestAChainGetsAllItsInputs(t *testing.T) {
 
 	t.Run("and no folder of the program's own for a step", func(t *testing.T) {
 		g := all.with(t)
-		task := g.Run("submit", "--wait", "--", "sh", "-c", "mkdir step-gen step-reco; touch step-gen/o step-reco/o")
+		task := g.Run("submit", "--wait", "--", "sh", "-c", "for s in gen reco 1 2; do mkdir step-$s; echo $s >step-$s/o; done")
 		g.refuses("has no output", "merge", task, "--output", "o", "--", "sh", "-c", "cat {parts} >{output}")
+		g.prints(g.Run("merge", task, "--output", "step-2/o", "--", "sh", "-c", "cat {parts} | tee {output}"), "2")
 	})
 
 	t.Run("in step order", func(t *testing.T) {

@@ -45,6 +45,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 		return nil, err
 	}
 	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output(), oneAttempt: len(job.Earlier) == 1}
+	o.inSteps = api.KeepsSteps(job.Task.Info.GetSpec().GetProgram(), job.Steps.Count())
 	if o.stored == nil {
 		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
 	}
@@ -127,8 +128,6 @@ func readResults(chain queue.Chain) (*results, error) {
 		if err != nil {
 			return false, err
 		}
-		program := v.Info.GetSpec().GetProgram()
-		o.inSteps = api.KeepsSteps(program, api.StepsOf(program, plan.GetArgs(), plan.GetSizes()).Count())
 		o.variant, all.outputs = uint32(all.variants.Of(plan)), append(all.outputs, o)
 		if len(all.outputs) > maxListed || len(all.variants.List) > maxVariants {
 			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
@@ -280,9 +279,9 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.
 func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name string) (parts []*api.File, err error) {
-	err = svc.fetchFiles(ctx, outputs, name, func(_ *output, member string) bool {
+	err = svc.fetchFiles(ctx, outputs, name, func(o *output, member string) bool {
 		_, rest, _ := api.CutStep(member)
-		return rest == name
+		return member == name || o.inSteps && rest == name
 	})
 	for _, o := range outputs {
 		// Kept steps are all in folders, so beside a file of that very name step-K/ is the program's own.
