@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"testing"
+	"time"
 
 	"example.org/tess/internal/data/parcel/parceltest"
 )
@@ -24,7 +25,7 @@ func TestAStartDropsNoSaveForWantOfRoom(t *testing.T) {
 			}
 		}
 		v := newSaveDir(before.dir, now.limit, now.room)
-		if err := v.scan(); err != nil {
+		if err := v.scan(time.Now()); err != nil {
 			t.Fatal(err)
 		}
 		if len(v.heldJobs()) != jobs || v.usedBytes() != before.usedBytes() || cache.reserved.Load() > now.limit {

@@ -202,6 +202,9 @@ func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers [
 }
 
 func (sh shelf) upload(ctx context.Context, client *liveness.Client, req liveness.Request, v saved, patience time.Duration) error {
+	if err := sh.prove(v.job, v.Version, func(r io.Reader) io.Reader { return r }); err != nil {
+		return err
+	}
 	f, err := sh.open(v.job, v.Version)
 	if err != nil {
 		return err
@@ -238,7 +241,12 @@ func (s *service) takeHandover(w http.ResponseWriter, r *http.Request, sh shelf)
 		return
 	}
 	if r.Method != http.MethodPut {
-		if !slices.ContainsFunc(sh.versions(j), func(o Version) bool { return o == v || o.Attempt == v.Attempt && o.Serial > v.Serial }) {
+		heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
+		has := slices.ContainsFunc(sh.versions(j), func(o Version) bool {
+			return (o == v || o.Attempt == v.Attempt && o.Serial > v.Serial) && sh.prove(j, o, heart.Watch) == nil
+		})
+		heart.Stop()
+		if !has {
 			http.NotFound(w, r)
 		}
 		return

@@ -71,8 +71,8 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 			break
 		}
 		best, m, err := l.fetchLatest(ctx, found.offers[0], dir)
-		l.noteBreak(best, err)
 		l.unreached[best] = cutOff(resume[0].GetHeard(), best.address, err)
+		l.noteBreak(best, err)
 		switch {
 		case err == nil:
 			return &Loaded{best.Version, m}, nil
@@ -105,8 +105,9 @@ func (l *loader) unreachedBeats(offers []offer) bool {
 	return false
 }
 
+// noteBreak counts silence as a break, since a disk may hang, unless another pilot is to try.
 func (l *loader) noteBreak(o offer, err error) {
-	if err == nil || errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, liveness.ErrSilent) || liveness.Status(err) == http.StatusNotFound {
+	if err == nil || errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, liveness.ErrSilent) && l.unreached[o] || liveness.Status(err) == http.StatusNotFound {
 		delete(l.broken, o)
 		return
 	}

@@ -50,12 +50,13 @@ type saved struct {
 	size     int64
 	reserved int64 // from the room: its size, unless it was found on disk with no room for it
 	at       time.Time
+	unproved bool // it was found on disk, and has not been read through since
 	in       *list.List
 	place    *list.Element
 }
 
 // saveDir keeps each checkpoint in a file that is named for it, and gets that name only once whole.
-// After a power cut such a file may still be torn, which its loader finds out.
+// After a power cut such a file may still be torn, which its loader finds out, and prove before it counts as a copy.
 type saveDir struct {
 	dir   string
 	limit int64
@@ -78,7 +79,8 @@ func newSaveDir(dir string, limit int64, room Room) *saveDir {
 }
 
 // scan takes up all the saves that are on disk, even past the limit or the room, which only keep new ones out. It comes before any other call.
-func (v *saveDir) scan() error {
+// None is dated after began, whatever the clock has done.
+func (v *saveDir) scan(began time.Time) error {
 	if err := os.MkdirAll(v.dir, 0o700); err != nil {
 		return err
 	}
@@ -101,11 +103,12 @@ func (v *saveDir) scan() error {
 			}
 			continue
 		}
-		s.size, s.at = info.Size(), info.ModTime()
+		s.size, s.at, s.unproved = info.Size(), info.ModTime(), true
 		found = append(found, s)
 	}
 	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
 	for _, s := range found {
+		s.at = began.Add(-max(began.Sub(s.at), 0)) // which is on the monotonic clock, and so safe from later steps too
 		if v.usedBytes()+s.size <= v.limit && v.room.Reserve(s.size) == nil {
 			s.reserved = s.size
 		}
@@ -215,8 +218,10 @@ func (v *saveDir) add(s *saved) {
 	all := v.jobs[s.job]
 	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
 	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
-		v.used -= s.size
-		v.room.Release(s.reserved)
+		old := all[i]
+		v.used -= old.size
+		v.room.Release(old.reserved)
+		old.size, old.reserved, old.unproved = s.size, s.reserved, false
 		return
 	}
 	var loser *saved

@@ -84,7 +84,7 @@ func (s *service) saveDirs() []*saveDir { return append(slices.Clip(s.loadsOf), 
 func (s *service) open() (err error) {
 	defer close(s.opened)
 	for _, v := range s.saveDirs() {
-		err = errors.Join(err, v.scan())
+		err = errors.Join(err, v.scan(s.began))
 	}
 	s.saveDir.keepsLast, s.parts.keepsLast = true, true
 	return err
