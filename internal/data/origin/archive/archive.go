@@ -127,7 +127,7 @@ func Open(cfg Config) (Archive, error) {
 
 func openBackend(cfg Config) (backend, error) {
 	if !cfg.Remote() {
-		return openDirectory(cfg.Location)
+		return openDirectory(cfg.Location, holders(cfg.Folders))
 	}
 	base, err := url.Parse(cfg.Location)
 	if err != nil || base.Host == "" || base.User != nil {

@@ -15,14 +15,17 @@ import (
 
 // directory goes through os.Root, which no path or symlink can leave. It opens
 // the root for each call, so that it follows a file system that is mounted again.
-type directory string
+type directory struct {
+	top     string
+	holders holders
+}
 
-func openDirectory(dir string) (backend, error) {
+func openDirectory(dir string, hs holders) (backend, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return directory(dir), root.Close()
+	return directory{dir, hs}, root.Close()
 }
 
 func classify(name string, err error) error {
@@ -39,7 +42,7 @@ func classify(name string, err error) error {
 }
 
 func (d directory) Read(_ context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -65,12 +68,12 @@ func notRegular(name string) error {
 	return fmt.Errorf("%q %w: it is not a regular file", name, ErrInvalid)
 }
 
-func (d directory) String() string { return string(d) }
+func (d directory) String() string { return d.top }
 
 func (d directory) volumes(context.Context, string, bool) ([]volume, error) { return []volume{d}, nil }
 
 func (d directory) entries(_ context.Context, folder string) (map[string]bool, error) {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +107,7 @@ func localEntry(name string, info fs.FileInfo, linked bool) Entry {
 }
 
 func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return err
 	}
@@ -123,9 +126,10 @@ func (d directory) List(ctx context.Context, name string, found func(Entry) erro
 	}
 	var folder string
 	var held []holder
-	return walk(ctx, root, name, info, linked, nil, func(e Entry) error {
+	return d.walk(ctx, root, name, info, linked, nil, func(e Entry) error {
 		if !e.EmptyFolder && path.Dir(e.Path) != folder { // after the file, whose look-up may have mounted the disk
 			folder, held = path.Dir(e.Path), nil
+			d.noteDisks(root, folder, e.Linked)
 			for above := folder; above != "."; above = path.Dir(above) {
 				held = append(held, holder{d.String(), above, folderID(root, above)})
 			}
@@ -136,7 +140,7 @@ func (d directory) List(ctx context.Context, name string, found func(Entry) erro
 }
 
 func (d directory) identify(_ context.Context, folder string) string {
-	root, err := os.OpenRoot(string(d))
+	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return ""
 	}
@@ -166,7 +170,7 @@ func folderID(root *os.Root, folder string) string {
 // walk follows symlinks, but not back into a folder that it is in. A link that
 // is broken or leaves the archive is an error, since a dataset that silently
 // lacked a file would give wrong answers. Sockets, pipes and devices are skipped.
-func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, linked bool, above []fs.FileInfo, found func(Entry) error) error {
+func (d directory) walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, linked bool, above []fs.FileInfo, found func(Entry) error) error {
 	if _, err := Clean(name); err != nil {
 		return err
 	}
@@ -175,6 +179,11 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, lin
 	}
 	if !info.IsDir() || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
 		return nil
+	}
+	for _, away := range d.disksAway(root, name, linked) {
+		if err := found(Entry{Path: away, EmptyFolder: true}); err != nil { // as if it had left its mount point
+			return err
+		}
 	}
 	entries, err := fs.ReadDir(root.FS(), name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
@@ -198,7 +207,7 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, lin
 		} else if err != nil {
 			return classify(child, err)
 		}
-		if err := walk(ctx, root, child, info, linked || link, above, found); err != nil {
+		if err := d.walk(ctx, root, child, info, linked || link, above, found); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -69,4 +70,45 @@ func TestADiskThatLeavesWithItsMountPointIsNotTakenForDeleted(t *testing.T) {
 
 	put(t, dir+"/bare/dev/shm/retired", "")
 	answers(t, a, name, ErrMissing)
+}
+
+func TestAListingShowsWhereADiskHasLeftWithItsMountPoint(t *testing.T) {
+	folder, err := os.MkdirTemp("/dev/shm", "tess")
+	check(t, err)
+	defer os.RemoveAll(folder)
+	dir := t.TempDir()
+	put(t, folder+"/f", "x")
+	check(t, os.Symlink("/", dir+"/root"))
+	cfg := Config{Location: dir + "/root", Folders: t.TempDir()}
+	entry(t, open(t, cfg), folder[1:], "")
+	empty := func(name, want string) {
+		t.Helper()
+		var got []string
+		check(t, open(t, cfg).List(t.Context(), name, func(e Entry) error {
+			if e.EmptyFolder {
+				got = append(got, e.Path)
+			}
+			return nil
+		}))
+		if strings.Join(got, " ") != want {
+			t.Errorf("%q has the empty folders %q, want %q", name, got, want)
+		}
+	}
+
+	put(t, dir+"/bare/other/f", "x")
+	check(t, errors.Join(os.Remove(dir+"/root"), os.Symlink("bare", dir+"/root")))
+	empty(".", "dev")
+	put(t, dir+"/bare/dev/beside", "x")
+	check(t, os.Symlink("dev", dir+"/bare/link"))
+	for range 2 {
+		empty("dev", "dev/shm")
+		empty("link", "link/shm")
+		empty("other", "")
+	}
+
+	put(t, dir+"/bare/dev/shm/retired", "")
+	empty("dev", "")
+	check(t, os.RemoveAll(dir+"/bare/dev"))
+	check(t, os.Remove(dir+"/bare/link"))
+	empty(".", "")
 }

@@ -76,7 +76,7 @@ func provesMissing(t *testing.T, dir string, reopen func() Archive) {
 
 func TestMissingNeedsProof(t *testing.T) {
 	dir := t.TempDir() + "/store"
-	provesMissing(t, dir, func() Archive { return guard(directory(dir), false) })
+	provesMissing(t, dir, func() Archive { return guard(directory{top: dir}, false) })
 	url := serve(t, davOver(filepath.Dir(dir)))
 	provesMissing(t, dir, func() Archive { return open(t, Config{Location: url + "/store"}) })
 }
