@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/tess/api"
@@ -90,27 +91,37 @@ func (c *Cache) watchSources(ctx context.Context) error {
 			c.suspects.Clear()
 			clear(looks)
 		}
+		oneWay := c.members.unanswered() && c.members.probed.Load() != probed
+		names := c.suspectNames()
+		found := make([]string, len(names))
+		var looking sync.WaitGroup
+		for i, name := range names {
+			looking.Go(func() { found[i] = c.lookAt(ctx, name, oneWay) })
+		}
+		looking.Wait()
 		reason := ""
-		for key := range c.suspects.Range {
-			name := key.(string)
-			switch server := c.node.Directory().Node(name); {
-			case server == nil || c.reaches(ctx, server):
-				c.suspects.Delete(name)
+		for i, name := range names {
+			if found[i] == "" {
 				delete(looks, name)
-			case c.members.unanswered() && c.members.probed.Load() != probed: // a peer is alive, and the fault is on this side
-				if looks[name]++; looks[name] >= cutLooks {
-					reason = fmt.Sprintf("it cannot reach the %s %s, nor call the caches that call it", server.GetRole().Word(), name)
-				}
-			case !c.peerReaches(ctx, server):
-				looks[name] = 0
-			default:
-				if looks[name]++; looks[name] >= cutLooks {
-					reason = fmt.Sprintf("it cannot reach the %s %s, which another cache can", server.GetRole().Word(), name)
-				}
+			} else if looks[name]++; looks[name] >= cutLooks {
+				reason = found[i]
 			}
 		}
 		c.ail(cutOff, reason)
 	}
+}
+
+// lookAt says why another cache would do better with a suspect, if one would. oneWay says that peers call this cache, and it cannot call them.
+func (c *Cache) lookAt(ctx context.Context, name string, oneWay bool) (reason string) {
+	switch server := c.node.Directory().Node(name); {
+	case server == nil || c.reaches(ctx, server):
+		c.suspects.Delete(name)
+	case oneWay:
+		return fmt.Sprintf("it cannot reach the %s %s, nor call the caches that call it", server.GetRole().Word(), name)
+	case c.peerReaches(ctx, server):
+		return fmt.Sprintf("it cannot reach the %s %s, which another cache can", server.GetRole().Word(), name)
+	}
+	return ""
 }
 
 // watchIsolation steps aside while this cache needs a source, and reaches no source and no peer.
@@ -122,7 +133,7 @@ func (c *Cache) watchIsolation(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		}
-		if !c.hasSuspects() || !c.members.unanswered() || c.reachesASource(ctx) {
+		if len(c.suspectNames()) == 0 || !c.members.unanswered() || c.reachesASource(ctx) {
 			looks = 0
 			c.ail(isolated, "")
 		} else if looks++; looks >= cutLooks {
@@ -131,11 +142,12 @@ func (c *Cache) watchIsolation(ctx context.Context) error {
 	}
 }
 
-func (c *Cache) hasSuspects() bool {
-	for range c.suspects.Range {
-		return true
+func (c *Cache) suspectNames() (names []string) {
+	for name := range c.suspects.Range {
+		names = append(names, name.(string))
 	}
-	return false
+	slices.Sort(names)
+	return names
 }
 
 func (c *Cache) reachesASource(ctx context.Context) bool {

@@ -3,7 +3,9 @@ package cache
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -12,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -120,4 +123,42 @@ func TestACacheThatNoOtherCanReplaceWaitsForItsOrigin(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOneCachesRefusalEndsNoReadThatAnotherServes(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 1<<30)
+	n := r.Join(&api.Node{Name: "ahead", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
+	n.Mux.Handle(sealed.Route, sealed.Handler(func(context.Context, *api.ReadRequest, *sealed.Reply) error { return content.ErrDenied }))
+	r.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
+	r.settle()
+	f := r.ownedBy(r.caches["ahead"], block)
+	r.read(f)
+	for _, when := range []string{"both answer", "the other is down"} {
+		if err := r.client.Copy(t.Context(), io.Discard, r.Matchmaker.Keys.Input(f.entry, 1), 0, block); !errors.Is(err, content.ErrDenied) {
+			t.Errorf("with an expired token, when %s: %v", when, err)
+		}
+		r.caches["c0"].stop()
+	}
+}
+
+// Looking at so many in turn would take several times as long as the test waits.
+func TestManySilentSourcesDoNotDelaySteppingAside(t *testing.T) {
+	const origins = 20
+	r := newRegion(t, shortLease, origins, 1, 1<<30)
+	var addresses []string
+	for _, o := range r.origins {
+		addresses = append(addresses, o.node.Address)
+	}
+	c := r.startBehind("cut", func(address string) bool {
+		if slices.Contains(addresses, address) {
+			<-t.Context().Done()
+			return false
+		}
+		return true
+	})
+	r.settle()
+	for _, o := range r.origins {
+		c.suspects.Store(o.node.Name, true)
+	}
+	r.awaitProblem(c, "which another cache can")
 }

@@ -83,8 +83,14 @@ func (r *region) startCutOff(name string, from *origin) (c *testCache, cut *atom
 
 // startCutFrom starts a cache that cannot call some addresses while cut is set.
 func (r *region) startCutFrom(name string, addresses ...string) (c *testCache, cut *atomic.Bool) {
-	t, cut := r.t, new(atomic.Bool)
+	cut = new(atomic.Bool)
 	cut.Store(true)
+	return r.startBehind(name, func(address string) bool { return !cut.Load() || !slices.Contains(addresses, address) }), cut
+}
+
+// startBehind starts a cache whose calls go through only if passes says so.
+func (r *region) startBehind(name string, passes func(address string) bool) *testCache {
+	t := r.t
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		server, err := net.Dial("tcp", req.Host)
 		if err != nil {
@@ -96,7 +102,7 @@ func (r *region) startCutFrom(name string, addresses ...string) (c *testCache, c
 			return
 		}
 		defer caller.Close()
-		if !cut.Load() || !slices.Contains(addresses, req.Host) {
+		if passes(req.Host) {
 			_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
 			_, _ = io.Copy(caller, server)
@@ -110,12 +116,12 @@ func (r *region) startCutFrom(name string, addresses ...string) (c *testCache, c
 		Dir: t.TempDir(), Join: r.Invitation(who), Listen: free[0], Capacity: who.CapacityBytes, Proxy: proxy.URL, Log: r.Matchmaker.Log,
 	})
 	must(t, err)
-	c = &testCache{}
+	c := &testCache{}
 	c.Cache, err = New(n, Config{Capacity: who.CapacityBytes})
 	must(t, err)
 	r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
 	r.caches[n.Name] = c
-	return c, cut
+	return c
 }
 
 func TestACacheThatIsCutOffComesBackForAPeerThatIsToo(t *testing.T) {

@@ -121,13 +121,14 @@ func final(err error) bool { return content.Permanent(err) && !errors.Is(err, co
 
 // round asks the caches in order until one makes progress. Going past the owner is safe:
 // the next cache reads from the owner for as long as it finds it alive.
+// One cache's refusal of the token may come of its clock, so it stands only if no other does better.
 func (c *Client) round(ctx context.Context, r *read) error {
 	d := c.directory()
 	req := r.fetch.Request
 	id := req.GetInput().GetFile().GetId()
 	caches := content.Owners(id, d.Servers(api.Role_ROLE_CACHE, c.region))
 	referred := c.referrals.reorder(id, caches)
-	err := errNoCache
+	err, denial := errNoCache, error(nil)
 	for i, cache := range c.failed.Prefer(caches, Patience(d)) {
 		before := r.at
 		r.fetch.Address, r.fetch.Patience = cache.GetAddress(), Patience(d)
@@ -138,18 +139,22 @@ func (c *Client) round(ctx context.Context, r *read) error {
 			c.referrals.add(id)
 			return c.round(ctx, r)
 		}
+		if errors.Is(err, content.ErrDenied) && r.writeErr == nil {
+			denial = err
+			continue
+		}
 		if err == nil || r.writeErr != nil || ctx.Err() != nil || final(err) {
-			break
+			return err
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
 		if r.at == before || errors.Is(err, liveness.ErrSilent) {
 			c.failed.Avoid(cache.GetAddress(), 0)
 		}
 		if r.at > before {
-			break
+			return err
 		}
 	}
-	return err
+	return cmp.Or(denial, err)
 }
 
 // read is one Copy, with the bytes [at, end) still to come.
