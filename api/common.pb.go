@@ -365,8 +365,11 @@ type File struct {
 	Stamps map[string]uint64 `protobuf:"bytes,8,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The path stands for several names of one file, and may be a link. Its first read must find the file that has the stamps,
 	// or the same bytes under all those names.
-	Pinned        bool     `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
-	OtherNames    []string `protobuf:"bytes,10,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // only in listings, if pinned
+	Pinned     bool     `protobuf:"varint,9,opt,name=pinned,proto3" json:"pinned,omitempty"`
+	OtherNames []string `protobuf:"bytes,10,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // only in listings, if pinned
+	// Set if there is no hash and the entry is older than the last restore, which it names. The history that was lost may have
+	// read other bytes under this id, so only what was read with the same number stands for the file. It is not stored.
+	Restore       uint32 `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -469,6 +472,13 @@ func (x *File) GetOtherNames() []string {
 		return x.OtherNames
 	}
 	return nil
+}
+
+func (x *File) GetRestore() uint32 {
+	if x != nil {
+		return x.Restore
+	}
+	return 0
 }
 
 // Input is a file together with the right to read it through the caches.
@@ -1242,7 +1252,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05piece\x18\x04 \x01(\rR\x05piece\"\xd6\x02\n" +
+	"\x05piece\x18\x04 \x01(\rR\x05piece\"\xf0\x02\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1255,7 +1265,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06pinned\x18\t \x01(\bR\x06pinned\x12\x1f\n" +
 	"\vother_names\x18\n" +
 	" \x03(\tR\n" +
-	"otherNames\x1a9\n" +
+	"otherNames\x12\x18\n" +
+	"\arestore\x18\v \x01(\rR\arestore\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +

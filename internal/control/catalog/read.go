@@ -21,6 +21,8 @@ func File(r pebble.Reader, id uint64) (*api.File, error) {
 	found, err := record.Get(r, fileKey(id), f)
 	if err == nil && !found {
 		return nil, record.Refuse(record.ErrNotFound, "the catalogue has no file %d", id)
+	} else if err == nil {
+		f.Restore, err = restoreSince(r, f)
 	}
 	return f, err
 }

@@ -1,6 +1,13 @@
 package catalog
 
-import "example.org/tess/internal/control/record"
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
 
 // Used returns the numbers from which SkipIDs and SkipVersions count.
 func Used(tx *record.Txn) (files, versions uint64) {
@@ -11,4 +18,21 @@ func Used(tx *record.Txn) (files, versions uint64) {
 		return true, nil
 	}))
 	return c.GetFiles(), versions
+}
+
+// restoreSince returns an entry's File.restore. The version floor names a restore, since each one raises it.
+func restoreSince(r pebble.Reader, entry *api.File) (uint32, error) {
+	if len(entry.GetHash()) > 0 || entry.GetObject() != "" {
+		return 0, nil
+	}
+	floor, err := VersionFloor(r)
+	if floor == 0 || err != nil {
+		return 0, err
+	}
+	place := &Place{}
+	_, err = record.Get(r, placeKey(entry), place)
+	if slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool { return s.GetFile() == entry.GetId() && s.GetVersionFloor() == floor }) {
+		return 0, err
+	}
+	return floor, err
 }

@@ -62,8 +62,9 @@ type Cache struct {
 	recalled atomic.Bool
 	bound    *boundFiles
 	// passed is when a run was last sent through memory; nil if none has been.
-	passed atomic.Pointer[time.Time]
-	passes passes
+	passed   atomic.Pointer[time.Time]
+	passes   passes
+	relogged relogged
 
 	mu   sync.Mutex
 	runs map[uint64][]*run // by file; they never overlap

@@ -33,16 +33,13 @@ type reading struct {
 	refused time.Time
 }
 
-func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
-	if err := cmp.Or(checkSize(entry), checkRange(entry, first, count)); err != nil {
-		return nil, err
-	}
-	r := &reading{cache: c, entry: entry, file: c.Blocks.File(entry.GetId(), content.FileOf(entry)), at: first, end: first + count}
+func (c *Cache) newReading(entry *api.File, want content.File, first, count int64) *reading {
+	r := &reading{cache: c, entry: entry, file: c.Blocks.File(entry.GetId(), want), at: first, end: first + count}
 	r.ahead, count = r.file.Missing(r.at, r.end)
 	for first = r.ahead; count > 0; first, count = r.file.Missing(first+count, r.end) {
 		r.missed += count
 	}
-	return r, nil
+	return r
 }
 
 func (r *reading) close() { r.file.Close() }

@@ -61,10 +61,18 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	if entry.UncheckedEmpty() && req.GetCount() == 0 {
 		return c.serveEmpty(ctx, entry, reply)
 	}
-	r, err := c.newReading(entry, req.GetFirst(), req.GetCount())
-	if err != nil {
+	if err := cmp.Or(checkSize(entry), checkRange(entry, req.GetFirst(), req.GetCount())); err != nil {
 		return err
 	}
+	want, known := c.relogged.content(entry)
+	if !known {
+		waiting, stop := c.waiting(ctx, reply)
+		defer stop()
+		if want, err = c.awaitRelogged(waiting, entry); err != nil {
+			return err
+		}
+	}
+	r := c.newReading(entry, want, req.GetFirst(), req.GetCount())
 	defer r.close()
 	// A reader that has to wait for the link would gain nothing from another cache.
 	if req.GetMayRefer() && r.ahead > r.at && c.demand.hot(entry.GetId(), reply.Reader, req.GetCount()) {
@@ -94,17 +102,22 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bo
 			continue
 		}
 		if waiting == nil {
-			// The heartbeats end when this cache steps aside, since the request may by then hang in a call to the disk.
-			ctx, cancel := context.WithCancel(ctx)
-			defer cancel()
-			defer context.AfterFunc(c.fitness.whileWell(), cancel)()
-			waiting = out.reply.Waiting(ctx)
+			var stop func()
+			waiting, stop = c.waiting(ctx, out.reply)
+			defer stop()
 		}
 		if err := r.await(waiting); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waiting starts a reply's heartbeats. They end when this cache steps aside, since the request may by then hang in a call to the disk.
+func (c *Cache) waiting(ctx context.Context, reply *sealed.Reply) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	unwatch := context.AfterFunc(c.fitness.whileWell(), cancel)
+	return reply.Waiting(ctx), func() { unwatch(); cancel() }
 }
 
 // sender writes one reply. While there are cores to spare, the disk is read as the blocks before go out.

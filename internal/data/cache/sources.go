@@ -144,16 +144,22 @@ func lastHope(entry *api.File, servers []*api.Node, i int) bool {
 	return !slices.ContainsFunc(servers[i+1:], holds(entry))
 }
 
-// fetchOriginal tries each origin or store once. Its error has a class only if every one's had.
 func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) error {
-	u, servers := c.sources(r.entry)
+	return c.trySources(r.entry, func(u *upstream, server *api.Node, last bool) error {
+		return c.crossWhenReady(u, server, f, last, r, deliver)
+	})
+}
+
+// trySources tries each origin or store once. Its error has a class only if every one's had.
+func (c *Cache) trySources(entry *api.File, try func(u *upstream, server *api.Node, last bool) error) error {
+	u, servers := c.sources(entry)
 	if len(servers) == 0 {
 		return errors.New("no server that holds it has joined the grid")
 	}
 	var reasons, failed []string
 	refused, corrupt := 0, false
 	for i, server := range servers {
-		err := c.crossWhenReady(u, server, f, lastHope(r.entry, servers, i), r, deliver)
+		err := try(u, server, lastHope(entry, servers, i))
 		switch {
 		case err == nil || local(err):
 			return err

@@ -134,7 +134,15 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 	if err := checkSize(entry); err != nil {
 		return err
 	}
-	file := s.cache.Blocks.File(entry.GetId(), content.FileOf(entry))
+	want, known := s.cache.relogged.content(entry)
+	if !known {
+		pass()
+		var err error
+		if want, err = s.cache.relog(ctx, entry); err != nil {
+			return err
+		}
+	}
+	file := s.cache.Blocks.File(entry.GetId(), want)
 	defer file.Close()
 	// On a long link, runs that are only told to come back would hold the window for a round trip.
 	if owner, _ := s.cache.members.around(entry.GetId()); owner == nil && file.Content().Hash.IsZero() && s.cache.link.longestRoundTrip() > longRoundTrip {

@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -59,8 +60,13 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 }
 
 // key depends on all of an entry that never changes, so that no tree can be taken for another file's.
+// A restore may have dropped the hash that was logged for a tree, so after one the file is hashed and logged again.
 func key(file *api.File) string {
-	return string((&api.File{Id: file.GetId(), Path: file.GetPath(), Size: file.GetSize(), Adler32: file.Adler32}).Digest())
+	key := (&api.File{Id: file.GetId(), Path: file.GetPath(), Size: file.GetSize(), Adler32: file.Adler32}).Digest()
+	if file.GetRestore() != 0 {
+		key = binary.BigEndian.AppendUint32(key, file.GetRestore())
+	}
+	return string(key)
 }
 
 func (t *trees) path(file *api.File) string { return t.pathOf(key(file)) }
@@ -74,7 +80,7 @@ func (t *trees) pathOf(key string) string {
 func (t *trees) openStored(file *api.File) (*os.File, error) {
 	path := t.path(file)
 	f, err := os.Open(path)
-	if err != nil && os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(t.pathOf(string(file.Digest())), path) == nil {
+	if err != nil && file.GetRestore() == 0 && os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(t.pathOf(string(file.Digest())), path) == nil {
 		return os.Open(path)
 	}
 	return f, err

@@ -31,12 +31,14 @@ type sharedFiles struct {
 	serial int
 }
 
-// A fileKey has more than the id, which a restore of the catalogue may give to another file.
+// A fileKey has more than the id, which a restore of the catalogue may give to another file, or to other bytes of this one.
 type fileKey struct {
-	id    uint64
-	path  string
-	size  int64
-	owner *Attempt // set if no other attempt may see the copy
+	hash    string
+	restore uint32
+	id      uint64
+	path    string
+	size    int64
+	owner   *Attempt // set if no other attempt may see the copy
 }
 
 type sharedFile struct {
@@ -61,7 +63,7 @@ func newSharedFiles(dir string, disk int64, keep time.Duration) *sharedFiles {
 // hold returns the machine's copy of a file, which the caller must release. If there is none it reports
 // that it has started fill, which goes on for as long as anyone holds the file.
 func (s *sharedFiles) hold(file *api.File, owner *Attempt, fill filler) (f *sharedFile, fetches bool) {
-	key := fileKey{file.GetId(), file.GetPath(), file.GetSize(), owner}
+	key := fileKey{string(file.GetHash()), file.GetRestore(), file.GetId(), file.GetPath(), file.GetSize(), owner}
 	var ctx context.Context
 	s.change(func() []*sharedFile {
 		f = s.files[key]

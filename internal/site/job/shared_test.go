@@ -122,3 +122,22 @@ func TestTheNextInputsArriveWhileAStepRunsButNotAll(t *testing.T) {
 		t.Error("it fetched them all")
 	}
 }
+
+func TestACopyFromALostHistoryIsNotTakenForTheRestoredFile(t *testing.T) {
+	for _, restored := range []*api.File{{Id: 1, Size: 3, Restore: 7}, {Id: 1, Size: 3, Hash: []byte{1}}} {
+		lost, files := &api.File{Id: 1, Size: 3}, newSharedFiles(t.TempDir(), 100, 0)
+		for i, entry := range []*api.File{lost, restored, restored} {
+			f, fetches := files.hold(entry, nil, func(_ context.Context, w io.Writer, _, _ int64) error {
+				_, err := io.WriteString(w, "abc")
+				return err
+			})
+			t.Cleanup(func() { files.release(f) })
+			if fetches != (i < 2) {
+				t.Errorf("job %d, with %v, fetches: %v", i, entry, fetches)
+			}
+		}
+		if keyOf(&api.Input{File: lost}, use{}) == keyOf(&api.Input{File: restored}, use{}) {
+			t.Errorf("as software, %v is taken for %v", lost, restored)
+		}
+	}
+}

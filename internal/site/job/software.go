@@ -71,7 +71,7 @@ func newSoftware(dir string, limit int64) *software {
 func keyOf(in *api.Input, u use) string {
 	key := fmt.Sprintf("%s %q %x", u.name, in.GetFile().GetPath(), in.GetFile().GetHash())
 	if len(in.GetFile().GetHash()) == 0 {
-		key += fmt.Sprint(" file ", in.GetFile().GetId())
+		key += fmt.Sprint(" file ", in.GetFile().GetId(), " ", in.GetFile().GetRestore())
 	}
 	for _, pack := range in.GetPacks() {
 		key += " " + pack.GetFile().GetObject()
