@@ -18,7 +18,10 @@ const maxHandouts = 1 << 20
 type handouts struct {
 	dir      string
 	log      *slog.Logger
+	patience time.Duration // with the disk, when the copy is dropped
 	noLeader chan struct{} // tells keep that a pull has failed
+
+	disk sync.Mutex // orders the changes to the copy, and is never taken with mu held
 
 	mu    sync.Mutex
 	start time.Time
@@ -34,18 +37,26 @@ type handout struct {
 }
 
 func (h *handouts) record(bindings []*api.Binding) {
+	if h.add(bindings) {
+		h.dropCopy()
+	}
+}
+
+// add reports whether it has outdated a copy on disk.
+func (h *handouts) add(bindings []*api.Binding) (outdated bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := time.Since(h.start)
 	for _, b := range bindings {
 		for _, in := range b.GetInputs() {
-			h.dropCopy()
+			outdated, h.saved = outdated || !h.saved.IsZero(), time.Time{}
 			h.files, h.count = append(h.files, handout{in.GetFile().GetId(), now}), h.count+1
 		}
 	}
 	if extra := len(h.files) - maxHandouts; extra > 0 {
 		h.lost, h.files = h.files[extra-1].At, h.files[extra:]
 	}
+	return outdated
 }
 
 // Handed implements api.HandoutsHandler.

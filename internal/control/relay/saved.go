@@ -14,7 +14,8 @@ import (
 )
 
 // While no leader answers, the record of handouts does not grow, and caches depend on it. So it is then kept on disk for a restart.
-// The copy goes before the next binding leaves, so one that exists is complete. With a leader, bindings wait for no disk.
+// The copy goes before the next binding leaves, so one that exists is complete. That binding waits a second at most, and no other
+// waits at all: a copy that outlives a hung disk can only cost a cache a second fetch.
 
 const (
 	handedFile = "handed.v1"
@@ -30,7 +31,7 @@ type savedHandouts struct {
 
 // loadHandouts starts a new record if the copy in dir is missing, damaged or stale.
 func loadHandouts(dir string, log *slog.Logger) *handouts {
-	h := &handouts{start: time.Now(), dir: dir, log: log, noLeader: make(chan struct{}, 1)}
+	h := &handouts{start: time.Now(), dir: dir, log: log, patience: time.Second, noLeader: make(chan struct{}, 1)}
 	f, err := os.Open(filepath.Join(dir, handedFile))
 	if err != nil {
 		return h
@@ -72,27 +73,46 @@ func (h *handouts) save() error {
 	if err := errors.Join(gob.NewEncoder(f).Encode(saved), f.Sync()); err != nil { // the slow part, without the lock
 		return err
 	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.count != count {
+	h.disk.Lock()
+	defer h.disk.Unlock()
+	if !h.markSaved(count) {
 		return nil
 	}
-	h.saved = time.Now()
 	return f.CloseAtomicallyReplace()
 }
 
-// dropCopy removes the copy for good, if there is one. The caller holds h.mu.
-func (h *handouts) dropCopy() {
-	if h.saved.IsZero() {
-		return
+// markSaved reports whether a copy of the first count handouts is complete. If so, the next one will drop it.
+func (h *handouts) markSaved(count int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.count == count {
+		h.saved = time.Now()
 	}
-	h.saved = time.Time{}
-	dir, err := os.Open(h.dir)
-	if err == nil {
-		defer dir.Close()
-		err = errors.Join(os.Remove(filepath.Join(h.dir, handedFile)), dir.Sync())
+	return h.count == count
+}
+
+// dropCopy removes the copy for good. A disk that hangs is left to do so in the background.
+func (h *handouts) dropCopy() {
+	dropped := make(chan error, 1)
+	go func() { dropped <- h.removeCopy() }()
+	var err error
+	select {
+	case err = <-dropped:
+	case <-time.After(h.patience):
+		err = os.ErrDeadlineExceeded
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		h.log.Warn("cannot remove an outdated record of bindings", "err", err)
 	}
+}
+
+func (h *handouts) removeCopy() error {
+	h.disk.Lock()
+	defer h.disk.Unlock()
+	dir, err := os.Open(h.dir)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return errors.Join(os.Remove(filepath.Join(h.dir, handedFile)), dir.Sync())
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 )
 
 func TestARelayThatRestartsWithNoLeaderKeepsItsRecordOnlyIfItIsComplete(t *testing.T) {
-	load := func(dir string) *handouts { return loadHandouts(dir, slog.New(slog.DiscardHandler)) }
+	load := func(dir string) *handouts {
+		h := loadHandouts(dir, slog.New(slog.DiscardHandler))
+		h.patience = time.Hour // this disk is sound, however slow
+		return h
+	}
 	for name, c := range map[string]struct {
 		then func(h *handouts, path string) error
 		kept bool
@@ -47,5 +52,35 @@ func TestARelayThatRestartsWithNoLeaderKeepsItsRecordOnlyIfItIsComplete(t *testi
 				t.Errorf("it names the files %v, from a record of %g s", resp.GetFiles(), resp.GetRecordedS())
 			}
 		})
+	}
+}
+
+func TestBindingsLeaveThoughTheDiskHangsWithACopyOnIt(t *testing.T) {
+	h := loadHandouts(t.TempDir(), slog.New(slog.DiscardHandler))
+	if err := h.save(); err != nil {
+		t.Fatal(err)
+	}
+	h.dir = filepath.Join(h.dir, "hung") // opening a pipe waits for a writer
+	if err := syscall.Mkfifo(h.dir, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	left := make(chan struct{})
+	go func() {
+		h.record(bindingOf(1))
+		h.record(bindingOf(2))
+		close(left)
+	}()
+	select {
+	case <-left:
+	case <-time.After(time.Minute):
+		t.Error("the bindings wait for the disk")
+	}
+	writer, err := os.OpenFile(h.dir, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer writer.Close()
+	if resp, _ := h.Handed(t.Context(), &api.HandedRequest{WithinS: 600}); !slices.Equal(resp.GetFiles(), []uint64{2, 1}) {
+		t.Errorf("it names the files %v", resp.GetFiles())
 	}
 }
