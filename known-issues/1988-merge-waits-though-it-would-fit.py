@@ -11,7 +11,9 @@ def main():
         time.sleep(5)
         merge = "sh -c 'head -c 20000000 /dev/zero >$TMPDIR/t; cat {parts} >{output}; sleep 3'"
         options = "--slices", 8, "--disk", "10MB", "--memory", "100MB", "--output", "o", "--merge", merge
-        task, code, _ = run(g.admin, *options, "--", "sh", "-c", "sleep 5; : {slice}; head -c 1000000 /dev/urandom >o", timeout="50s")
+        task, code, _ = run(
+            g.admin, *options, "--", "sh", "-c", "sleep 5; : {slice}; head -c 1000000 /dev/urandom >o", timeout="50s"
+        )
         why = g.admin.once("why", task).text
         code == 0 and passed("committed")
         (failed if "no pilot fits" in why else broken)(why)
