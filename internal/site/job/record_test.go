@@ -103,17 +103,17 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 
 func TestWhenEveryProcessIsSignalledOnlyALoneOnesSaveOnNoticeStands(t *testing.T) {
 	const save = `trap 'echo >ckpt/n; exit 85' TERM; `
-	const alone = `echo cue >&2; until [ -e go ]; do :; done; `
+	const signalled = `kill $$; ` // as by the batch system
 	for name, c := range map[string]struct {
 		script         string
 		signal         syscall.Signal
 		notice, stands bool
 	}{
-		"alone":            {save + alone + `while :; do :; done`, syscall.SIGTERM, true, true},
-		"another signal":   {save + alone + `while :; do :; done`, syscall.SIGINT, true, false},
-		"no notice":        {alone + `echo >ckpt/n; exit 85`, syscall.SIGTERM, false, false},
-		"a child that ran": {save + `sleep 600 & ` + alone + `wait`, syscall.SIGTERM, true, false},
-		"a child it reaps": {save + `(` + alone + `); while :; do :; done`, syscall.SIGTERM, true, false},
+		"alone":            {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGTERM, true, true},
+		"another signal":   {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGINT, true, false},
+		"no notice":        {pauseAlone + `echo >ckpt/n; exit 85`, syscall.SIGTERM, false, false},
+		"a child that ran": {save + `sleep 600 & ` + pauseAlone + signalled + `wait`, syscall.SIGTERM, true, false},
+		"a child it reaps": {save + `(` + pauseAlone + `); ` + signalled + `while :; do :; done`, syscall.SIGTERM, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, given := newMachine(t), make(chan struct{})

@@ -123,7 +123,8 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 			end.cutShort = result.Signal
 		}
 	}
-	spared := saveAfter > 0 && end.ExitCode == exitSaved && result.AloneSince(w.unsignalled.Add(-sandbox.SignalSkew))
+	// Of two SIGTERMs, ours and one from outside, the second may have cut the save short.
+	spared := saveAfter > 0 && end.ExitCode == exitSaved && !result.Terminated && result.AloneSince(w.unsignalled.Add(-sandbox.SignalSkew))
 	a.startProbation(spared)
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)

@@ -150,9 +150,9 @@ func (c *Sandbox) WatchSignals() (signalled func() bool) {
 	}
 }
 
-// OnlyTerminated reports whether SIGTERM is the only signal that WatchSignals has ever found.
+// OnlyTerminated reports whether a single SIGTERM is the only signal that WatchSignals has ever found.
 func (c *Sandbox) OnlyTerminated() bool {
 	c.alarms.mu.Lock()
 	defer c.alarms.mu.Unlock()
-	return !c.alarms.other
+	return !c.alarms.other && c.alarms.count <= 1
 }
