@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -156,6 +157,21 @@ until [ $asked ]; do sleep 0.01; done; echo $((n+1)) >new; mv new ckpt/n; sleep 
 				t.Errorf("its start is taken to last %s", a.startup)
 			}
 		})
+	}
+}
+
+func TestAStartThatEndsJustAfterAnIntervalIsTimedToo(t *testing.T) {
+	m := newMachine(t)
+	b := savingLive(`[ ! -e ../in/timed ] || { echo >out; exit; }
+trap : USR1; echo >&2; sleep 8.2; echo >new; mv new ckpt/n; sleep 600`)
+	b.Program.SaveEveryS = 8
+	var a *Attempt
+	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+		return len(p), os.WriteFile(a.box.Inputs()+"/timed", nil, 0o644)
+	})})
+	a.barren = barrenRuns
+	if m.finish(a).gives(map[string]string{"out": "\n"}); a.startup < 4*time.Second {
+		t.Errorf("its start is taken to last %s", a.startup)
 	}
 }
 

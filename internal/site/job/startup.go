@@ -37,8 +37,13 @@ func (a *Attempt) runForStart(ctx context.Context, args []string) error {
 	return cmp.Or(err, errStopped)
 }
 
-// timeStart steers it.
+// timeStart steers it. It gets a second interval, since an answer that was not late may still have come after the first.
 func (w *watch) timeStart() error {
+	if w.allow(w.limit(w.a.saver.stored()) + w.interval) {
+		if err := w.send(0); err != nil {
+			return err
+		}
+	}
 	if w.a.opts.Notice.given() || !w.until.After(w.advanced) {
 		return errStopped
 	}
