@@ -15,7 +15,7 @@ import (
 // A jump moves counters past all that other histories of the grid can have used, if none rises faster than its rate.
 //
 // Any number of restores, of any backups, may have come between this backup and now. So a counter is set by the grid's age,
-// which only rises, and not by the backup's. Where that would not leave room for the backup's age, a clock has been wrong.
+// which only rises, and not by the backup's, whose clocks may have been wrong. Only a counter that is past that already goes by the backup's age.
 type jump struct {
 	gridMs, backupMs uint64 // ages
 	undated          bool   // the backup's time is ahead, so it may be as old as the grid
@@ -25,7 +25,7 @@ const restoreMarginMs = 1000_000
 
 func (j jump) from(counter, perSecond uint64) uint64 {
 	used := func(ms uint64) uint64 { return ms/1000*perSecond + ms%1000*perSecond/1000 }
-	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter+used(j.backupMs) {
+	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter {
 		return level
 	}
 	if j.undated {

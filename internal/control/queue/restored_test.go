@@ -70,3 +70,23 @@ func TestABackupWhoseTimeIsAheadGivesNewIdsAtEachRestore(t *testing.T) {
 		}
 	}
 }
+
+// A grid that has been restored is backed up with right clocks, and then with clocks that are behind.
+func TestABackupWhoseTimeIsBehindSendsNoCounterBack(t *testing.T) {
+	var last *Counters
+	for turn, behind := range []time.Duration{2 * time.Hour, 0, 2 * time.Hour} {
+		m := newMember(t)
+		now := m.now
+		restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
+		m.do(restore)
+		m.now = now.Add(-behind)
+		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+		m.now = now.Add(time.Duration(1+turn) * time.Minute)
+		m.do(restore)
+		next := m.q.counters
+		if next.GetTasks() < last.GetTasks()+60_000 || next.GetTombstones() < last.GetTombstones()+60_000 {
+			t.Errorf("restore %d took the counters from %v to %v", turn, last, next)
+		}
+		last = next
+	}
+}
