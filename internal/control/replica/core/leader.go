@@ -205,7 +205,7 @@ func (c *Core) clocks() []int64 {
 // that jumped ahead would hold it there; the other voters' clocks overrule one.
 func (c *Core) stamp() int64 {
 	clocks := c.clocks()
-	if median := clocks[(len(clocks)-1)/2]; c.clock > median+clockSlack || c.clock < median-clockSlack {
+	if median := c.median(clocks); c.clock > median+clockSlack || c.clock < median-clockSlack {
 		return median
 	}
 	// Alone among several voters, we cannot tell whether our clock is right.
@@ -213,6 +213,15 @@ func (c *Core) stamp() int64 {
 		return c.applied.Now
 	}
 	return c.clock
+}
+
+// median returns the middle one of some clocks in order. Of two in the middle it takes the nearer to applied time, which has not jumped.
+func (c *Core) median(clocks []int64) int64 {
+	lower, upper := clocks[(len(clocks)-1)/2], clocks[len(clocks)/2]
+	if c.applied.Now > lower+(upper-lower)/2 {
+		return upper
+	}
+	return lower
 }
 
 // answer completes the requests that the applied state satisfies.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,5 +42,36 @@ func TestTimeGoesBackOnlyWhenMostClocksAgree(t *testing.T) {
 	})
 	if problem != "" {
 		t.Error(problem)
+	}
+}
+
+func TestOneWrongClockOfTwoDoesNotMoveTheGroupsTime(t *testing.T) {
+	for _, skew := range []time.Duration{-9 * 24 * time.Hour, 9 * 24 * time.Hour} {
+		for _, leads := range []bool{false, true} {
+			w := newWorld(1, 3, false)
+			problem := w.play(func() {
+				w.awaitWhole()
+				w.tasks = []uint64{0}
+				w.ask(request{kind: submit}) // so that there is an applied time
+				leader := w.leader()
+				others := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m == leader })
+				others[0].stop(false)
+				w.runFor(time.Minute)
+				wrong := others[1]
+				if leads {
+					wrong = leader
+				}
+				wrong.skew = skew
+				w.runFor(time.Minute)
+				w.ask(request{kind: submit})
+				now := wrong.clock().Add(-skew)
+				if entry, session := now.Sub(time.Unix(0, leader.life.lastNow)), now.Sub(leader.life.core.Now()); max(entry.Abs(), session.Abs()) > time.Second {
+					violate("a command is dated %v before the true time, and a session %v", entry, session)
+				}
+			})
+			if problem != "" {
+				t.Errorf("a clock off by %v; the leader's: %v: %s", skew, leads, problem)
+			}
+		}
 	}
 }
