@@ -220,3 +220,45 @@ func TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCheckHoldsADrainThatAPinnedFileWouldNotSurvive(t *testing.T) {
+	t.Parallel()
+	g, b := start(t, func(*api.Settings) {}), t.TempDir()
+	g.Write(g.Archive, "other", nil)
+	g.pinnedFolder(b, "run")
+	stop := g.addOrigin("b", b)
+	dataset := g.add("run")
+	g.Write(g.Archive, "run/current", []byte("old"))
+	g.Write(g.Archive, "run/other", []byte("new"))
+	g.Run("admin", "node", "drain", "b")
+	g.Eventually("the check to name the file", func() bool {
+		out, said, code := g.Try("grid", "--check")
+		return code != 0 && strings.Contains(out+said, `"run/current"`)
+	})
+	g.Write(g.Archive, "run/old", []byte("old"))
+	g.Eventually("the check to pass", func() bool {
+		_, _, code := g.Try("grid", "--check")
+		return code == 0
+	})
+	g.Run("admin", "node", "remove", "b")
+	stop()
+	g.gives("old", dataset, "run/current")
+}
+
+func TestTheCheckLetsAnOriginGoIfAnotherWasListedWithThePinnedFile(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	b.noBytes.Store(true) // so that the add gives no hash
+	g.pinnedFolder(g.Archive, "run")
+	g.Write(b.dir, "run/current", []byte("old"))
+	dataset := g.add("run")
+	b.noBytes.Store(false)
+	g.check(os.Remove(g.Archive + "/run/old"))
+	g.Run("admin", "node", "drain", "b")
+	g.Eventually("the check to pass", func() bool {
+		_, _, code := g.Try("grid", "--check")
+		return code == 0
+	})
+	g.gives("old", dataset, "run/current")
+}

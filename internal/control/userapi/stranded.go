@@ -140,7 +140,11 @@ func (svc *Service) findStranded(ctx context.Context, search *strandedSearch) (p
 			if err != nil {
 				return "", err
 			} else if len(files) > 0 {
-				return fmt.Sprintf("no origin but %s may have %q of the dataset %s", search.leaving, files[0].GetPath(), h.Ref()), nil
+				problem = fmt.Sprintf("no origin but %s may have %q of the dataset %s", search.leaving, files[0].GetPath(), h.Ref())
+				if needsProof(files[0]) {
+					problem += ", with the other names that it had when it was added: copy those too, or read it once before the drain"
+				}
+				return problem, nil
 			}
 		}
 	}
@@ -163,14 +167,29 @@ func (svc *Service) notHeldBy(ctx context.Context, h *catalog.Header, from uint6
 	})
 }
 
+// needsProof reports whether an entry's first read has yet to show that its name has not moved.
+func needsProof(entry *api.File) bool { return entry.GetPinned() && len(entry.GetHash()) == 0 }
+
 // lackedBy returns the entries that none of some origins lists, but with another size or as a version that was replaced.
+// If one needs proof, the origin must also have the very file that was listed, or all its other names.
 func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries []*api.File) ([]*api.File, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
-	paths := make([]string, len(entries))
-	for i, f := range entries {
-		paths[i] = f.GetPath()
+	var paths []string
+	otherNames, err := browse(ctx, svc, func(r pebble.Reader) (map[uint64][]string, error) {
+		all := map[uint64][]string{}
+		for _, f := range entries {
+			names, err := catalog.OtherNames(r, f.GetId())
+			if err != nil {
+				return nil, err
+			}
+			all[f.GetId()], paths = names, append(append(paths, f.GetPath()), names...)
+		}
+		return all, nil
+	})
+	if err != nil {
+		return nil, err
 	}
 	ls := svc.newLister(false)
 	defer ls.close()
@@ -184,7 +203,14 @@ func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries [
 	}
 	return svc.pick(ctx, entries, func(r pebble.Reader, entry *api.File) (bool, error) {
 		for _, f := range copies[entry.GetPath()] {
-			if lags, err := catalog.Lags(r, entry, f.GetOrigins()[0], f.GetStamps()); err != nil || !lags && f.GetSize() == entry.GetSize() {
+			origin, names := f.GetOrigins()[0], otherNames[entry.GetId()]
+			lacks := func(name string) bool {
+				return !slices.ContainsFunc(copies[name], func(c listedFile) bool { return c.GetOrigins()[0] == origin && c.GetSize() == entry.GetSize() })
+			}
+			if needsProof(entry) && !catalog.PinHolds(entry, origin, f.GetStamps()) && (len(names) == 0 || slices.ContainsFunc(names, lacks)) {
+				continue
+			}
+			if lags, err := catalog.Lags(r, entry, origin, f.GetStamps()); err != nil || !lags && f.GetSize() == entry.GetSize() {
 				return false, err
 			}
 		}
