@@ -41,6 +41,8 @@ type Sandbox struct {
 	mayStick   bool                            // its supervisor looks at a disk that may hang; see coverPilots
 	ready      bool
 	broken     bool
+	stuck      bool // a process of its own has outlasted SIGKILL
+	killTicks  int
 	dirty      bool
 	expiry     *time.Timer
 }
@@ -175,7 +177,7 @@ func (h *Host) withMounts(mounts map[string]string) (plan []mount, err error) {
 }
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {
-	c := &Sandbox{owner: h, dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, keep: map[string]bool{}}
+	c := &Sandbox{owner: h, dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, dated: h.dated, killTicks: killTicks, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
 	plan, err := h.hostMounts(t)
 	if err != nil {
@@ -330,11 +332,14 @@ func (c *Sandbox) destroy() {
 		c.link.close()
 	}
 	building := c.supervisor != nil && c.isolated && !c.ready // it may wait for a mount that hangs
-	if building {
+	if building || c.stuck {
 		_ = c.supervisor.Kill() // it may have ended
 	}
-	if building || c.supervisor != nil && c.mayStick {
+	if building || c.stuck || c.supervisor != nil && c.mayStick {
 		awaitOrLeave(c.supervisor)
+		if c.stuck && !c.isolated {
+			killStrays(c.dir)
+		}
 	} else if c.supervisor != nil {
 		if end, err := c.supervisor.Wait(); !c.isolated && (c.broken || err != nil || !end.Success()) {
 			killStrays(c.dir)

@@ -40,6 +40,7 @@ type launch struct {
 	Args, Env []string
 	Memory    int64
 	Threads   int
+	KillTicks int
 }
 
 // link carries length-prefixed messages and open files between a pilot and a supervisor. JSON would change paths that are not UTF-8.

@@ -39,6 +39,8 @@ type Result struct {
 	StartError string
 	// Shortage is set if that was the machine's fault. Run returns an error then.
 	Shortage bool
+	// Stuck is set if some process outlasted SIGKILL. Run returns an error then too.
+	Stuck bool
 	// ExitCode is -1 if Signal ended the program.
 	ExitCode int
 	Signal   syscall.Signal
@@ -58,7 +60,8 @@ type Result struct {
 func (c *Sandbox) Temp() string { return c.Inside(c.dir + "/tmp") }
 
 // Run runs cmd and returns once it and every process it started are gone.
-// Cancelling ctx kills them. An error means that the sandbox failed, not the program.
+// Cancelling ctx kills them. One that outlasts SIGKILL is left behind, with an error.
+// An error means that the sandbox failed, not the program.
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
 	c.contained.Store(cmd.Contained)
@@ -82,7 +85,7 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	}
 	c.outlets.Store(&outlets)
 	if err == nil {
-		err = c.link.send(order{Run: &launch{cmd.Args, cmd.Env, cmd.Memory, cmd.Threads}, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
+		err = c.link.send(order{Run: &launch{cmd.Args, cmd.Env, cmd.Memory, cmd.Threads, c.killTicks}, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
 	}
 	closeAll(writing)
 	var result Result
@@ -90,7 +93,9 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 		result, err = c.await(ctx, cmd.Steering)
 	}
 	c.broken = c.broken || result.Breach != ""
-	if result.Shortage {
+	if result.Stuck {
+		c.stuck, err = true, errStuck
+	} else if result.Shortage {
 		result, err = Result{}, errors.New(result.StartError)
 	}
 	if err == nil {
@@ -137,6 +142,7 @@ func (c *Sandbox) pipe() (r, w *os.File, err error) {
 func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, error) {
 	done := make(chan struct{})
 	var relay sync.WaitGroup
+	obeyed := true
 	relay.Go(func() {
 		// A failed send means that the supervisor is gone, which receive reports.
 		for {
@@ -144,7 +150,7 @@ func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, err
 			case s := <-steering:
 				_ = c.link.send(order{Signal: s.Signal, Until: instantOf(s.Until)})
 			case <-ctx.Done():
-				_ = c.link.send(order{Signal: syscall.SIGKILL})
+				obeyed = c.kill(done)
 				return
 			case <-done:
 				return
@@ -155,5 +161,6 @@ func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, err
 	_, err := c.link.receive(&result)
 	close(done)
 	relay.Wait() // so that no signal meant for this program follows the next one's start
+	result.Stuck = result.Stuck || !obeyed
 	return result, err
 }

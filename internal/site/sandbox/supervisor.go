@@ -170,10 +170,7 @@ func (k *supervisor) run(d delivery) Result {
 		return result // it cannot list its processes, which are left to killOnExit and killStrays
 	}
 	// Whatever the program left running ends with it.
-	for reap(pid, unix.WNOHANG, &result) != noChildren {
-		k.killAll()
-		reap(pid, 0, &result)
-	}
+	result.Stuck = !k.reapAll(pid, d.Run.KillTicks, &result)
 	if k.Root != "" {
 		removeIPC()
 	}
@@ -293,16 +290,16 @@ const (
 func reapProgram(program int, result *Result) bool {
 	state := reapedOther
 	for state == reapedOther {
-		state = reap(program, unix.WNOHANG, result)
+		state = reap(program, result)
 	}
 	return state != noneEnded
 }
 
-// reap collects one ended child and adds its usage to result.
-func reap(program, flags int, result *Result) reaped {
+// reap collects one ended child, if there is one, and adds its usage to result.
+func reap(program int, result *Result) reaped {
 	var status syscall.WaitStatus
 	var usage syscall.Rusage
-	pid, err := syscall.Wait4(-1, &status, flags|unix.WALL, &usage)
+	pid, err := syscall.Wait4(-1, &status, unix.WNOHANG|unix.WALL, &usage)
 	switch {
 	case errors.Is(err, syscall.EINTR):
 		return reapedOther
