@@ -86,9 +86,9 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 		} else if err != nil {
 			return nil, blame("cannot look for %s: %v", pattern, err)
 		}
-		g.matched = 0
+		g.matched, g.entered = 0, map[string]bool{}
 		for _, name := range names {
-			if err := g.addFound(name); err != nil {
+			if err := g.addFound(name, name == path.Clean(pattern)); err != nil {
 				return nil, err
 			}
 		}
@@ -103,7 +103,7 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 		}
 	}
 	for _, f := range g.behind {
-		if !g.taken[f.at] {
+		if f.named || !g.taken[f.at] {
 			if err := g.keep(f.name, f.at, f.info, false); err != nil {
 				return nil, err
 			}
@@ -135,17 +135,28 @@ func (g *gathering) close() {
 }
 
 // addFound takes what the program knows by a name, whose folder may be reached through links.
-func (g *gathering) addFound(name string) error {
-	dir, err := g.resolve(name, path.Dir(name))
+func (g *gathering) addFound(name string, spelt bool) error {
+	var sent, made bool
+	dir, err := g.resolve(name, path.Dir(name), func(at string, info fs.FileInfo) {
+		if at, _ = g.view.InWork(at); info.Mode()&fs.ModeSymlink != 0 {
+			sent, made = true, made || !g.sent.untouched(at, info)
+		}
+	})
 	if err != nil {
 		return err
 	}
-	return g.add(name, path.Join(dir, path.Base(name)), 0)
+	before := len(g.behind)
+	g.through = sent && !made
+	err = g.add(name, path.Join(dir, path.Base(name)), 0)
+	if len(g.behind) > before && g.behind[before].name == name {
+		g.behind[before].named = spelt
+	}
+	return err
 }
 
 // resolve returns the way to a folder, with no link in it, that is needed for a name.
-func (g *gathering) resolve(name, folder string) (string, error) {
-	folder, _, err := g.view.Resolve(folder, nil)
+func (g *gathering) resolve(name, folder string, passed func(string, fs.FileInfo)) (string, error) {
+	folder, _, err := g.view.Resolve(folder, passed)
 	if err != nil {
 		return "", g.unreadable(name, err)
 	}
@@ -168,14 +179,17 @@ type gathering struct {
 	checkSize func(int64) error
 
 	// What a program wrote behind a sent link to a folder is an output, unless it is one under another name.
-	through int // how many such links lie on the way to what is being added
+	through bool // such a link lies on the way to what is being added
+	aside   bool // no pattern went through it, so what could not be an output is passed over
 	behind  []foundFile
-	taken   map[string]bool // the paths of the files that are kept, and of the folders that such links have led to
+	entered map[string]bool // the folders that such links have led this pattern to
+	taken   map[string]bool // the paths of the files that are kept
 }
 
 type foundFile struct {
 	name, at string
 	info     fs.FileInfo
+	named    bool // by an output with no wildcard
 }
 
 func (g *gathering) sorted() []file {
@@ -195,7 +209,9 @@ func (g *gathering) add(name, at string, links int) error {
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through > 0):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through):
+		return nil
+	case g.aside && (info.Name() == "__pycache__" || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0):
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
 		if links == mostLinks {
@@ -205,13 +221,13 @@ func (g *gathering) add(name, at string, links int) error {
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if now, err := g.work.Stat(target); (g.sent.untouched(name, info) || g.through > 0 && g.sent.untouched(at, info)) && (err != nil || now.IsDir()) {
+		if now, err := g.work.Stat(target); (g.aside || g.sent.untouched(name, info) || g.through && g.sent.untouched(at, info)) && (err != nil || now.IsDir()) {
 			return g.addBehind(name, at)
 		}
 		return g.add(name, target, links+1)
 	case info.IsDir():
 		if !fs.ValidPath(at) { // as a link spelt it
-			if at, err = g.resolve(name, at); err != nil {
+			if at, err = g.resolve(name, at, nil); err != nil {
 				return err
 			}
 		}
@@ -219,7 +235,7 @@ func (g *gathering) add(name, at string, links int) error {
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if len(entries) == 0 && !g.sent.has(name) && g.through == 0 {
+		if len(entries) == 0 && !g.sent.has(name) && !g.through {
 			g.matched++
 		}
 		for _, entry := range entries {
@@ -230,8 +246,8 @@ func (g *gathering) add(name, at string, links int) error {
 		return nil
 	}
 	g.matched++
-	if g.through > 0 {
-		g.behind = append(g.behind, foundFile{name, at, info})
+	if g.through {
+		g.behind = append(g.behind, foundFile{name: name, at: at, info: info})
 		return nil
 	}
 	return g.keep(name, at, info, links == 0)
@@ -239,15 +255,14 @@ func (g *gathering) add(name, at string, links int) error {
 
 // addBehind notes what the program wrote in the folder that a sent link leads to, unless that is outside or the link a loop.
 func (g *gathering) addBehind(name, link string) error {
-	folder, err := g.resolve(name, link)
-	if _, blamed := errors.AsType[*failure](err); blamed || folder == "." || strings.HasPrefix(link, folder+"/") || g.taken[folder] {
+	folder, err := g.resolve(name, link, nil)
+	if _, blamed := errors.AsType[*failure](err); blamed || folder == "." || strings.HasPrefix(link, folder+"/") || g.entered[folder] {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	g.taken[folder] = true
-	g.through++
-	defer func() { g.through-- }()
+	defer func(through, aside bool) { g.through, g.aside = through, aside }(g.through, g.aside)
+	g.entered[folder], g.through, g.aside = true, true, true
 	return g.add(name, folder, 0)
 }
 

@@ -3,6 +3,7 @@ package job
 import (
 	"archive/tar"
 	"bytes"
+	"strings"
 	"testing"
 )
 
@@ -74,15 +75,32 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 	m := newMachine(t)
 	var sent bytes.Buffer
 	w := tar.NewWriter(&sent)
-	must(t, w.WriteHeader(&tar.Header{Name: "ana/plots/old", Mode: 0o644}))
+	must(t, w.WriteHeader(&tar.Header{Name: "ana/plots/old.txt", Mode: 0o644}))
 	must(t, w.WriteHeader(&tar.Header{Name: "ana/run/card", Mode: 0o644}))
 	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
 		must(t, w.WriteHeader(&tar.Header{Name: "ana/" + link[0], Typeflag: tar.TypeSymlink, Linkname: link[1]}))
 	}
 	must(t, w.Close())
-	for pattern, kept := range map[string]string{"ana/run": "ana/run/plots/m", "ana": "ana/plots/m"} {
-		b := shell(`cd ana/run; echo ok >log; echo 91 >plots/m`)
-		b.Bundle, b.Program.Outputs = m.input("bundle.tar", sent.String()), []string{pattern}
-		m.run(b).gives(map[string]string{"ana/run/log": "ok\n", kept: "91\n", "stdout": "", "stderr": ""})
+	run := func(script, patterns string) outcome {
+		b := shell(`cd ana/run; mkdir plots/__pycache__; touch plots/__pycache__/x; mkfifo plots/pipe; ln -s /etc/hosts plots/out; ` + script)
+		b.Bundle, b.Program.Outputs = m.input("bundle.tar", sent.String()), strings.Fields(patterns)
+		return m.run(b)
 	}
+	const tidy = "; rm -r plots/__pycache__ plots/pipe plots/out"
+	for _, c := range []struct{ patterns, then, kept string }{
+		{"ana/run", "", "ana/run/plots/m.txt"},
+		{"ana/run ana/run/plots", "", "ana/run/plots/m.txt"},
+		{"ana", tidy, "ana/plots/m.txt"},
+		{"ana/run/log ana/run/plots/*.txt", "", "ana/run/plots/m.txt"},
+		{"ana/run/log ana/**/*.txt", "", "ana/plots/m.txt"},
+		{"ana/run/log ana/plots/m.txt ana/run/plots/m.txt", "", "ana/plots/m.txt ana/run/plots/m.txt"},
+	} {
+		want := map[string]string{"ana/run/log": "ok\n"}
+		for name := range strings.FieldsSeq(c.kept) {
+			want[name] = "91\n"
+		}
+		run("echo ok >log; echo 91 >plots/m.txt"+c.then, c.patterns).gives(want)
+	}
+	run("", "ana/run").ends(failed, "wrote no output")
+	run("", "ana/run/plots/old.txt").ends(failed, "wrote no output")
 }

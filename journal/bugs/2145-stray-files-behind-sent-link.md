@@ -1,0 +1,13 @@
+# Whatever lay behind a sent link became an output
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** `__pycache__` in a linked source folder failed a merge, and a link out of it failed the job.
+
+**Cause.** The fix of 2022 was as strict there as in a named output.
+
+**Fix.** What a task with no `--output` passes over is passed over there too.
+
+**Test.** `job.TestWhatIsWrittenBehindASentLinkIsKeptOnce`.
+
+**Cost.** None.
