@@ -200,6 +200,9 @@ func (r *resending) gather(imagePath string) (*attachments, error) {
 	if l.bundle == nil {
 		l.bundle = &tree{entries: map[string]entry{}}
 	}
+	if err := r.checkLinkedFolders(l.bundle); err != nil {
+		return nil, invalid(err)
+	}
 	l.base = r.base
 	kept := maps.Clone(r.loose)
 	maps.DeleteFunc(kept, func(name string, _ entry) bool { return l.bundle.covers(name) })

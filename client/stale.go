@@ -42,6 +42,31 @@ func (r *resending) checkFolders() error {
 	return nil
 }
 
+// checkLinkedFolders refuses a new link to one of the task's folders that stays, if the local one is no longer the same.
+func (r *resending) checkLinkedFolders(incoming *tree) error {
+	for _, link := range incoming.sorted() {
+		name, local := path.Join(path.Dir(link.Path()), string(link.GetTarget())), physical(link.Local)
+		if link.GetTarget() == nil || path.IsAbs(string(link.GetTarget())) || !r.isFolder(name) || incoming.covers(name) || local == "" {
+			continue
+		}
+		now := &tree{limits: sendLimits(), links: keepAllLinks}
+		changed := now.addAll([]File{{Path: local, Name: name}}) != nil
+		for other, e := range now.entries {
+			changed = changed || !incoming.covers(other) && (!r.has(other) || e.IsFile() && !r.isAsSent(other, e.size, e.ModifiedNs))
+		}
+		for other := range r.entries {
+			if below, inside := strings.CutPrefix(other, name+"/"); inside && !changed && !incoming.covers(other) {
+				_, err := os.Lstat(filepath.Join(local, below))
+				changed = err != nil
+			}
+		}
+		if changed {
+			return fmt.Errorf("%s is a link to the task's %s, which has changed too: add --send-as %[2]s=%s", link.Local, name, local)
+		}
+	}
+	return nil
+}
+
 // checkCopies refuses a new file or folder if the task may have been sent one of its changed files under another name too,
 // which the jobs would go on reading. That is so unless the other has a local source of its own. It is so in any case
 // if the command spells out a longer path to it, since a submission sends such a path under both names.

@@ -192,3 +192,32 @@ func TestAWaitingMergeKeepsTheLinksAtTheTopOfAResentFolder(t *testing.T) {
 		t.Errorf("got %v, %v", files, err)
 	}
 }
+
+func TestAResentLinkLeavesNoFolderStale(t *testing.T) {
+	for _, c := range []struct {
+		sent, changed, asSent, send string
+		refused                     bool
+	}{
+		{sent: "ana/cfg/cuts=1", asSent: "ana/cfg/cuts", send: "ana/sr"},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts", send: "ana/sr", refused: true},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts", send: "ana/sr ana/sr/cfg/cuts", refused: true},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/new", asSent: "ana/cfg/cuts", send: "ana/sr", refused: true},
+		{sent: "ana/cfg/cuts=1 ana/cfg/gone", asSent: "ana/cfg/cuts", send: "ana/sr", refused: true},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts", send: "ana/sr ana/cfg/cuts"},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts ana/cfg/new", send: "ana/sr ana/cfg"},
+	} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, "ana/sr/run "+c.changed, c.asSent)
+		if err := os.Symlink("../cfg", "ana/sr/cfg"); err != nil {
+			t.Fatal(err)
+		}
+		r := &resending{sentFiles: sentOf(t, "ana/sr/run "+c.sent)}
+		r.entries["ana/sr/cfg"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("../cfg")}
+		for name := range strings.FieldsSeq(c.send) {
+			r.files = append(r.files, File{Path: name, Name: name})
+		}
+		if _, err := r.gather(""); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--send-as ana/cfg=") {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

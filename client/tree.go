@@ -165,7 +165,8 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	children, err := os.ReadDir(local)
 	for i := 0; i < len(children) && err == nil; i++ {
 		childLocal, childName := localpath.From(local, children[i].Name()), path.Join(name, children[i].Name())
-		if old := t.entries[childName]; slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) {
+		old := t.entries[childName]
+		if slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) && !isInput(name) {
 			continue
 		}
 		if target := t.keptLink(childLocal, name, children[i]); target != "" {
@@ -184,6 +185,9 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	return err
 }
 
+// isInput reports whether a name is among the inputs of a submit file. Each job gets only some of those, so a link's target may stay behind.
+func isInput(name string) bool { return strings.HasPrefix(name, path.Dir(condor.RunnerPath)+"/") }
+
 // keptLink returns the target of a link that is sent as a link, or "". An inner link points into the
 // folder that is sent, as lib.so does to lib.so.1, so it arrives with its target. One that leads
 // nowhere here, or into CVMFS, is meant for what the grid's machines have.
@@ -194,8 +198,7 @@ func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
 	target, _ := os.Readlink(local)
 	_, err := os.Stat(local)
 	was := t.earlier[path.Join(folder, e.Name())]
-	// The jobs of a submit file get only some of its files, so a link's target may stay behind.
-	apart := t.earlier != nil && strings.HasPrefix(folder, path.Dir(condor.RunnerPath)+"/") && was.GetTarget() == nil
+	apart := t.earlier != nil && isInput(folder) && was.GetTarget() == nil
 	switch {
 	case t.links == keepAllLinks || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/"):
 		return target

@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"example.org/tess/internal/syntax/condor"
 )
 
 func TestALinkWithinASentFolderStaysALink(t *testing.T) {
@@ -38,5 +40,17 @@ func TestALinkWithinASentFolderStaysALink(t *testing.T) {
 				t.Errorf("beside %s, %+v: got %v", inner, l, e.Entry)
 			}
 		}
+	}
+}
+
+func TestAnInputOfASubmitFileIsWholeWithoutTheFolderAboveIt(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeLocal(t, "ana/pt ana/sr/eta", "")
+	if err := os.Symlink("../pt", "ana/sr/pt"); err != nil {
+		t.Fatal(err)
+	}
+	sent, err := gather([]File{{Path: "ana/sr", Name: condor.HereDir + "ana/sr"}, {Path: "ana", Name: condor.HereDir + "ana"}}, "")
+	if err != nil || !sent.bundle.entries[condor.HereDir+"ana/sr/pt"].IsFile() {
+		t.Errorf("got %v, %v", sent, err)
 	}
 }
