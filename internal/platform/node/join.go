@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
@@ -57,6 +58,9 @@ func (n *Node) requestGrant(ctx context.Context, fallback bool) error {
 	}
 	if err != nil {
 		return fmt.Errorf("join the grid: %w", err)
+	}
+	if fallback && slices.EqualFunc(grant.GetKeys(), n.current.Load().identity.Grant.Keys, func(a, b *api.Key) bool { return proto.Equal(a, b) }) {
+		return nil // and it keeps its certificate, since the member that answered may have a wrong clock
 	}
 	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
 }

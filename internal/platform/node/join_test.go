@@ -129,3 +129,16 @@ func TestAMatchmakersCertificateNamesTheHostThatItListensOn(t *testing.T) {
 		}
 	}
 }
+
+// Whoever answers may have a wrong clock, by which it dates the certificate.
+func TestAMatchmakerThatHasTheKeysKeepsItsCertificate(t *testing.T) {
+	g := nodetest.New(t, nil)
+	who := &api.Node{Name: "member", Role: api.Role_ROLE_MATCHMAKER}
+	n := need(node.Start(t.Context(), who.Role, node.Options{Dir: t.TempDir(), Join: g.Invitation(who), Listen: need(node.FreeAddresses(1))[0]}))
+	defer n.Close()
+	before := need(n.TLS().GetCertificate(nil)).Leaf
+	n.AskForKeys(t.Context())
+	if !need(n.TLS().GetCertificate(nil)).Leaf.Equal(before) {
+		t.Error("it took a new certificate")
+	}
+}

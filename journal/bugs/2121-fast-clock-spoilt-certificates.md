@@ -1,0 +1,13 @@
+# One matchmaker's fast clock spoilt the others' certificates
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** A follower jumped 400 days ahead. After a pause, sound members held certificates that were not valid yet, until they restarted.
+
+**Cause.** The fix of 1943 took a new certificate with every answer to its question for the keys, from whichever member gave it.
+
+**Fix.** An answer with the same keys is dropped.
+
+**Test.** `node.TestAMatchmakerThatHasTheKeysKeepsItsCertificate`.
+
+**Cost.** None. A member that is over a year ahead can still spoil its own certificate, or that of one which lacks a key, until that one restarts.
