@@ -79,6 +79,13 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	if req.GetAction() == "retry" {
 		return svc.retry(ctx, req)
 	}
+	if action == queue.Control_ACTION_HOLD || action == queue.Control_ACTION_RELEASE { // a retry takes over the holds that it saw
+		var unlock func()
+		if ctx, _, unlock, err = svc.lockRetries(ctx, req.GetTask()); err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
 	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
 }

@@ -165,6 +165,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 			}
 			t.inherited, t.info.SourceRemovals = nil, nil
 		}
+		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
+			room = svc.Queue.Room
+		}
 		t.maxQueued, t.maxQueuedPerUser, err = room(t.info.GetUser(), t.info.GetTotal()-t.info.GetTakesOver(), settings)
 		return earlier, err
 	})
