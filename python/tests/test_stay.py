@@ -88,11 +88,11 @@ def test_no_step_follows_a_failure_or_what_cannot_be_undone(tmp_path, ending, co
 
 def staying(folder, script, inside="work", **options):
     """Start a script under tess.stay with named pipes, beside a file that the command has set up."""
-    for name in ("work/run", "tmp", "in/steps"):
+    for name in ("work/run", "tmp", "in/steps"):  # and no TMPDIR, as after some set-up scripts
         (folder / name).mkdir(parents=True)
     (folder / inside / "script.py").write_text(script)
     (folder / "work/card").write_text("25")
-    env = {**os.environ, "TMPDIR": f"{folder}/tmp", "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
+    env = {**os.environ, "TMPDIR": f"{folder}/none", "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
     for name in ("TESS_ASK", "TESS_STEP"):
         env[name] = f"{folder}/in/steps/{name}"
         os.mkfifo(env[name])

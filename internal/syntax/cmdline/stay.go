@@ -15,7 +15,7 @@ import (
 func CheckStaying(words, placeholders []string) error {
 	unfilled := func(text, where string) error {
 		for _, name := range placeholders {
-			if strings.Count(text, name) > strings.Count(text, "$"+name) {
+			if holds(text, name) {
 				return fmt.Errorf("%s is filled only in the arguments of the program that stays up, and not in %s", name, where)
 			}
 		}
@@ -35,23 +35,13 @@ func CheckStaying(words, placeholders []string) error {
 	if len(stays) > lastStays(file.Stmts) {
 		return errors.New("what follows tess.stay in the script does not run for each step")
 	}
-	held := map[string]string{} // what the script's own variables were given
-	spelt := func(node syntax.Node) string {
-		text := source(script, node)
-		for inner := range syntax.Preorder(node) {
-			if use, ok := inner.(*syntax.ParamExp); ok && use.Param != nil {
-				text += " " + held[use.Param.Value]
-			}
-		}
-		return text
-	}
+	held := variablesOf(script, file, placeholders)
+	spelt := func(node syntax.Node) string { return held.spelt(script, node) }
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
-		case *syntax.WordIter:
-			held[node.Name.Value] = spelt(node)
 		case *syntax.CaseClause:
 			err = unfilled(spelt(node.Word), "a test")
-		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.ArithmExp, *syntax.CmdSubst:
+		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp, *syntax.CmdSubst:
 			err = unfilled(spelt(node), "what the shell works out")
 		case *syntax.ParamExp:
 			if node.Exp != nil || node.Repl != nil || node.Slice != nil || node.Length {
@@ -64,34 +54,78 @@ func CheckStaying(words, placeholders []string) error {
 			}
 			for _, a := range node.Assigns {
 				assigned = append(assigned, spelt(a))
-				held[a.Name.Value] = spelt(a)
 			}
 			if len(args) == 0 {
 				break
 			}
 			for i := 1; i < len(args) && args[0] == "export"; i++ {
-				assigned = append(assigned, spelt(node.Args[i]), held[args[i]])
+				name, _, _ := strings.Cut(args[i], "=")
+				assigned = append(assigned, spelt(node.Args[i]), held[name])
 			}
 			err = unfilled(settings(args)+strings.Join(assigned, " "), "a variable")
-			if err == nil && (len(stays) > 0 && !isStay(node) && args[0] != ":" || slices.Contains([]string{"[", "test", "cd"}, args[0])) {
+			if err == nil && (len(stays) > 0 && !isStay(node) && args[0] != ":" || slices.Contains([]string{"[", "test", "cd", "let"}, args[0])) {
 				err = unfilled(spelt(node), "another command")
 			}
 		case *syntax.DeclClause:
 			text := spelt(node)
 			for _, a := range node.Args {
-				if a.Name != nil && a.Naked {
+				if a.Name != nil {
 					text += " " + held[a.Name.Value]
 				}
 			}
 			err = unfilled(text, "a variable")
 		case *syntax.Redirect:
-			err = unfilled(spelt(node.Word)+" "+literal(script, node.Hdoc), "a redirection")
+			text := spelt(node.Word)
+			if node.Hdoc != nil {
+				text += " " + spelt(node.Hdoc)
+			}
+			err = unfilled(text, "a redirection")
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// variables has, for each of a script's own, the placeholders that it is given anywhere.
+type variables map[string]string
+
+func variablesOf(script string, file *syntax.File, placeholders []string) variables {
+	held := variables{}
+	for more := true; more; {
+		more = false
+		for node := range syntax.Preorder(file) {
+			var name *syntax.Lit
+			switch node := node.(type) {
+			case *syntax.Assign:
+				name = node.Name
+			case *syntax.WordIter:
+				name = node.Name
+			}
+			for i := 0; name != nil && i < len(placeholders); i++ {
+				if holds(held.spelt(script, node), placeholders[i]) && !holds(held[name.Value], placeholders[i]) {
+					held[name.Value], more = held[name.Value]+" "+placeholders[i], true
+				}
+			}
+		}
+	}
+	return held
+}
+
+// spelt is a node's text, with what the variables in it hold.
+func (held variables) spelt(script string, node syntax.Node) string {
+	text := source(script, node)
+	for inner := range syntax.Preorder(node) {
+		if use, ok := inner.(*syntax.ParamExp); ok && use.Param != nil {
+			text += " " + held[use.Param.Value]
+		}
+	}
+	return text
+}
+
+func holds(text, placeholder string) bool {
+	return strings.Count(text, placeholder) > strings.Count(text, "$"+placeholder)
 }
 
 // settings joins the assignments that a command gives to env.

@@ -45,7 +45,7 @@ def run_steps() -> None:
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
     work = Path(os.environ["TESS_ASK"]).parents[2] / "work"  # the command may have left it
     folders = list({work, Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])})
-    undated = not _dates_mapped_writes(Path(os.environ["TMPDIR"]))
+    undated = not _dates_mapped_writes(work)
     given, elsewhere = _files(folders), _temporary()
     hashes = _hashes(given) if undated else {}
     reads = stat.S_IFMT(os.fstat(0).st_mode)
