@@ -86,10 +86,8 @@ func (p placer) place(local string) ([]string, error) {
 			return nil, fmt.Errorf("%w, or --send-as %s=%s, or both", unclear(local, best.name(), other.name()), other.name(), local)
 		}
 	}
-	// A project that was sent as its contents may hold a package of its own name.
-	whole := path.Clean(best.area)
-	if p.isFolder(best.name()) && p.fits(abs, whole) && (!p.fits(abs, best.name()) || p.fits(filepath.Join(abs, best.relative()), best.name())) {
-		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, best.name(), "the top"), whole, local)
+	if p.mayBeWhole(abs, best) {
+		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, best.name(), "the top"), path.Clean(best.area), local)
 	}
 	if p.condor {
 		return p.placeInput(local, top, names)
@@ -121,6 +119,15 @@ func (p placer) placeContents(local, abs, top string) ([]string, error) {
 		return nil, fmt.Errorf("%s lacks some of the task's inputs: run this where the task was submitted, or name the files", local)
 	}
 	return places, nil
+}
+
+// mayBeWhole reports whether a local folder may be a project that was sent as its contents, and the spot a package of the same name in it.
+func (p placer) mayBeWhole(abs string, s spot) bool {
+	inner := filepath.Join(abs, s.relative())
+	if info, err := os.Stat(inner); err != nil || !info.IsDir() || !p.isFolder(s.name()) {
+		return false
+	}
+	return !p.has(path.Join(s.name(), s.relative())) || p.fits(abs, path.Clean(s.area)) && (!p.fits(abs, s.name()) || p.fits(inner, s.name()))
 }
 
 // fits reports whether a local folder has all the names that one of the task's has.

@@ -246,7 +246,7 @@ func (c *Client) passOn(ctx context.Context, from *resending, retry, merge uint6
 	if err != nil {
 		return nil, err
 	}
-	files, err := from.spread()
+	files, err := from.spread(sent)
 	if err != nil {
 		return nil, err
 	}
@@ -264,8 +264,8 @@ func (c *Client) passOn(ctx context.Context, from *resending, retry, merge uint6
 	return c.retryWith(ctx, &api.ControlRequest{Action: "retry", Task: merge, Follows: retry}, r)
 }
 
-// spread replaces each folder whose contents arrive at the top with those contents, less the links that are as they were.
-func (r *resending) spread() (named []File, _ error) {
+// spread replaces each folder whose contents arrive at the top with those contents, less the links that a merge has as they are.
+func (r *resending) spread(merge *sentFiles) (named []File, _ error) {
 	for _, f := range r.files {
 		if f.Name != "." {
 			named = append(named, f)
@@ -277,7 +277,7 @@ func (r *resending) spread() (named []File, _ error) {
 		}
 		for _, child := range children {
 			local := localpath.From(f.Path, child.Name())
-			if target, err := os.Readlink(local); err != nil || target != string(r.entries[child.Name()].GetTarget()) {
+			if target, err := os.Readlink(local); err != nil || target != string(merge.entries[child.Name()].GetTarget()) {
 				named = append(named, File{Path: local, Name: child.Name()})
 			}
 		}

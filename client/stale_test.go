@@ -57,6 +57,7 @@ func TestAResendingFindsCopiesUnderAnyName(t *testing.T) {
 		{sent: "run lib/fit", changed: "run lib/fit", in: "lib", send: ".", want: "lib"},
 		{sent: "run ana/init", changed: "ana/run ana/ana/init", in: "ana", send: ".", want: "."},
 		{sent: "run ana/init", changed: "ana/run ana/ana/init", send: "ana", want: "--send-as ana=ana, or --send-as .=ana"},
+		{sent: "gone cuts ana/cuts", changed: "ana/cuts ana/ana/cuts", send: "ana", want: "--send-as ana=ana, or --send-as .=ana"},
 		{sent: "cuts ana/cuts", changed: "ana/cuts ana/ana/cuts", send: "ana", want: "--send-as ana=ana, or --send-as .=ana"},
 		{sent: "run ana/init", changed: "ana/run ana/ana/init", in: "ana", send: "ana", want: "ana"},
 		{sent: "ana/run ana/ana/init", changed: "ana/run ana/ana/init", send: "ana", want: "ana"},
@@ -186,9 +187,10 @@ func TestAWaitingMergeKeepsTheLinksAtTheTopOfAResentFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := &resending{sentFiles: sentOf(t, "run"), files: []File{{Path: ".", Name: "."}}}
-	r.entries["calib"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("/cvmfs/none.example")}
-	r.entries["moved"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("old")}
-	if files, err := r.spread(); err != nil || len(files) != 2 || files[0].Name != "moved" || files[1].Name != "run" {
+	merge := sentOf(t, "run moved") // an earlier retry has left it a copy
+	merge.entries["calib"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("/cvmfs/none.example")}
+	r.entries["calib"], r.entries["moved"] = merge.entries["calib"], &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("run")}
+	if files, err := r.spread(merge); err != nil || len(files) != 2 || files[0].Name != "moved" || files[1].Name != "run" {
 		t.Errorf("got %v, %v", files, err)
 	}
 }

@@ -6,7 +6,7 @@
 
 **Cause.** For a merge, each name at the top is sent by itself, and what is so named is followed.
 
-**Fix.** A link that has not changed is left as the merge has it.
+**Fix.** A link that the merge already has is left. At first it was compared with the task's, which left a merge with a stale copy (2151, found by an independent model tester of the fixes).
 
 **Test.** `client.TestAWaitingMergeKeepsTheLinksAtTheTopOfAResentFolder`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The fix of 2022 was as strict there as in a named output.
 
-**Fix.** What a task with no `--output` passes over is passed over there too.
+**Fix.** What a task with no `--output` passes over is passed over there too. A link that the program makes there to a sent file is kept, where it had been dropped (2152).
 
 **Test.** `job.TestWhatIsWrittenBehindASentLinkIsKeptOnce`.
 

@@ -209,7 +209,7 @@ func (g *gathering) add(name, at string, links int) error {
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through && links == 0):
 		return nil
 	case g.aside && (info.Name() == "__pycache__" || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0):
 		return nil
@@ -223,6 +223,9 @@ func (g *gathering) add(name, at string, links int) error {
 		}
 		if now, err := g.work.Stat(target); (g.aside || g.sent.untouched(name, info) || g.through && g.sent.untouched(at, info)) && (err != nil || now.IsDir()) {
 			return g.addBehind(name, at)
+		}
+		if g.through && g.sent.untouched(at, info) { // it gives only what was written, as the link before it does
+			return g.add(name, target, links)
 		}
 		return g.add(name, target, links+1)
 	case info.IsDir():

@@ -77,7 +77,7 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 	w := tar.NewWriter(&sent)
 	must(t, w.WriteHeader(&tar.Header{Name: "ana/plots/old.txt", Mode: 0o644}))
 	must(t, w.WriteHeader(&tar.Header{Name: "ana/run/card", Mode: 0o644}))
-	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
+	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"plots/alias", "old.txt"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
 		must(t, w.WriteHeader(&tar.Header{Name: "ana/" + link[0], Typeflag: tar.TypeSymlink, Linkname: link[1]}))
 	}
 	must(t, w.Close())
@@ -101,6 +101,7 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 		}
 		run("echo ok >log; echo 91 >plots/m.txt"+c.then, c.patterns).gives(want)
 	}
+	run("ln -s old.txt plots/best", "ana/run").gives(map[string]string{"ana/run/plots/best": ""})
 	run("", "ana/run").ends(failed, "wrote no output")
 	run("", "ana/run/plots/old.txt").ends(failed, "wrote no output")
 }
