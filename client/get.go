@@ -82,7 +82,8 @@ type GetResult struct {
 
 // Get fetches and verifies the outputs of a task's committed jobs into dir/JOB/, and then writes the
 // manifest. Unless opts.Partial, an incomplete task is an error that wraps [ErrIncomplete].
-// A second call resumes. A folder that holds another task's outputs is refused.
+// A second call resumes. A folder that holds another task's outputs is refused, and so is one in which
+// files of a job's earlier result would stay.
 func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
 	var result GetResult
 	dir = localpath.Clean(dir)
@@ -167,16 +168,21 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
 func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, globs []string, done func(ManifestJob)) error {
+	record, err := openFetchRecord(dir)
+	if err != nil {
+		return err
+	}
+	defer record.file.Close()
 	return inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetIntermediate() {
 			return nil, nil
 		}
-		entry, err := c.fetchJob(ctx, job, dir, globs)
+		entry, err := c.fetchJob(ctx, job, dir, globs, record)
 		return func() error { done(entry); return nil }, err
 	})
 }
 
-func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []string) (entry ManifestJob, err error) {
+func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []string, record *fetchRecord) (entry ManifestJob, err error) {
 	entry = ManifestJob{
 		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
 		Labels: job.GetLabels(), Inputs: append([]string{}, job.GetInputs()...),
@@ -187,7 +193,13 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []stri
 	case job.GetState() == Committed:
 		entry.MadeBy = job.Result().GetId().GetTask()
 		into := filepath.Join(dir, strconv.Itoa(int(job.GetJob())))
-		if entry.Files, err = c.Extract(ctx, job, job.Result(), into, globs...); err == nil {
+		err = record.begin(job.GetJob(), job.Result().GetStored().GetObject(), into, func() ([]string, error) {
+			return c.pickedNames(ctx, job, job.Result(), globs)
+		})
+		if err == nil {
+			entry.Files, err = c.Extract(ctx, job, job.Result(), into, globs...)
+		}
+		if err == nil {
 			entry.Cut, err = cutLogs(into, entry.Files)
 		}
 		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner

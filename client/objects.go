@@ -98,20 +98,11 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 	if err != nil {
 		return nil, err
 	}
-	picked := func(name string) bool {
-		return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return picks(pattern, name) })
-	}
 	outputs := []Output{}
 	var names []string
 	if len(patterns) > 0 {
-		manifest, err := stores.Manifest(ctx, capability, attempt.GetStored())
-		if err != nil {
-			return nil, storeError(err)
-		}
-		for _, f := range manifest.Files {
-			if picked(f.Name) {
-				names = append(names, f.Name)
-			}
+		if names, err = c.pickedNames(ctx, job, attempt, patterns); err != nil {
+			return nil, err
 		}
 		if len(names) == 0 {
 			return outputs, nil
@@ -122,11 +113,33 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 		return nil, storeError(err)
 	}
 	for _, f := range manifest.Files {
-		if picked(f.Name) {
+		if picked(patterns, f.Name) {
 			outputs = append(outputs, Output{f.Name, f.Size, f.Hash.String()})
 		}
 	}
 	return outputs, nil
+}
+
+// pickedNames lists the files that Extract would fetch.
+func (c *Client) pickedNames(ctx context.Context, job Job, attempt *api.Attempt, patterns []string) (names []string, _ error) {
+	stores, capability, err := c.access(job, attempt)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := stores.Manifest(ctx, capability, attempt.GetStored())
+	if err != nil {
+		return nil, storeError(err)
+	}
+	for _, f := range manifest.Files {
+		if picked(patterns, f.Name) {
+			names = append(names, f.Name)
+		}
+	}
+	return names, nil
+}
+
+func picked(patterns []string, name string) bool {
+	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return picks(pattern, name) })
 }
 
 // picks reports whether a pattern fits an output's name, with or without the folder of its step.
