@@ -257,7 +257,8 @@ type TellRequest struct {
 	// Those of files that the cache asks leave to evict from. Their parts are what it would then hold.
 	Evicting []uint64 `protobuf:"varint,10,rep,packed,name=evicting,proto3" json:"evicting,omitempty"`
 	// All the files on order here whose archive has not begun to send them, or has stopped, as when they are on tape. They take none of the link.
-	Delayed       []uint64 `protobuf:"varint,11,rep,packed,name=delayed,proto3" json:"delayed,omitempty"`
+	Delayed       []uint64       `protobuf:"varint,11,rep,packed,name=delayed,proto3" json:"delayed,omitempty"`
+	Failing       []*Unavailable `protobuf:"bytes,12,rep,name=failing,proto3" json:"failing,omitempty"` // the first few files on order whose last fetch failed, and will be tried again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +366,13 @@ func (x *TellRequest) GetEvicting() []uint64 {
 func (x *TellRequest) GetDelayed() []uint64 {
 	if x != nil {
 		return x.Delayed
+	}
+	return nil
+}
+
+func (x *TellRequest) GetFailing() []*Unavailable {
+	if x != nil {
+		return x.Failing
 	}
 	return nil
 }
@@ -965,7 +973,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x1f\n" +
 	"\vrelay_token\x18\x02 \x01(\tR\n" +
 	"relayToken\x12\x18\n" +
-	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\xdf\x02\n" +
+	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\x8f\x03\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -978,7 +986,8 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x06staged\x18\t \x03(\v2\x0f.tess.v1.StagedR\x06staged\x12\x1a\n" +
 	"\bevicting\x18\n" +
 	" \x03(\x04R\bevicting\x12\x18\n" +
-	"\adelayed\x18\v \x03(\x04R\adelayed\"[\n" +
+	"\adelayed\x18\v \x03(\x04R\adelayed\x12.\n" +
+	"\afailing\x18\f \x03(\v2\x14.tess.v1.UnavailableR\afailing\"[\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
@@ -1083,21 +1092,22 @@ var file_api_warmth_proto_depIdxs = []int32{
 	6,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
 	7,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
 	5,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
-	11, // 3: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	12, // 4: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	13, // 5: tess.v1.Stage.file:type_name -> tess.v1.File
-	0,  // 6: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	4,  // 7: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	9,  // 8: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	1,  // 9: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
-	8,  // 10: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	10, // 11: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	2,  // 12: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
+	11, // 4: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	12, // 5: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	13, // 6: tess.v1.Stage.file:type_name -> tess.v1.File
+	0,  // 7: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
+	4,  // 8: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	9,  // 9: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	1,  // 10: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
+	8,  // 11: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	10, // 12: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	2,  // 13: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_warmth_proto_init() }

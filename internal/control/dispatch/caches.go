@@ -31,6 +31,7 @@ type cache struct {
 	heard        float64
 	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
+	failing      []*api.Unavailable
 	rate         float64 // of bytes that came over the link, lately
 	rateFrom     struct{ at, bytes float64 }
 
@@ -107,6 +108,7 @@ func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
 		}
 	}
 	r.sched.SetDelayed(c.name, req.GetDelayed())
+	c.failing = req.GetFailing()
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}
 		if c.stats == nil {

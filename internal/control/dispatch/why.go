@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -128,6 +129,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if line := whyData(w); line != "" {
 		say("%s", line)
 	}
+	if line := r.whyFailing(spec.Inputs); line != "" && w.Missing > 0 {
+		say("%s", line)
+	}
 	if w.Data == schedule.DataQueued && w.Missing > 0 && !streams {
 		say("a job that reads a small part of each file starts sooner with --stream")
 	}
@@ -135,6 +139,19 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("it should start within about %s, and sooner if your share is low", human(w.Start))
 	}
 	return lines
+}
+
+// whyFailing says why a cache could not fetch one of a job's inputs, if one has told.
+func (r *reconciler) whyFailing(inputs []schedule.Input) string {
+	for _, name := range slices.Sorted(maps.Keys(r.caches)) {
+		c := r.caches[name]
+		for _, u := range c.failing {
+			if !c.down && slices.ContainsFunc(inputs, func(in schedule.Input) bool { return in.File == u.GetFile() }) {
+				return fmt.Sprintf("the last try to fetch an input to region %s failed: %s", c.region, u.GetReason())
+			}
+		}
+	}
+	return ""
 }
 
 // whyData says how a job's inputs stand, unless they are no reason for it to wait.

@@ -245,3 +245,14 @@ func TestAUsersWrongListIsNoFaultOfTheArchive(t *testing.T) {
 		t.Errorf("only the file that was cut is a bad replica, and the check says %s", said)
 	}
 }
+
+func TestWhyGivesTheCauseThatAnInputWaitsFor(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.check(os.Mkdir(g.Archive+"/empty", 0o755))
+	g.Write(g.Work, "list", []byte("empty/f\t3\n"))
+	task := g.Run("submit", "--dataset", g.add("--from", "list"), "--", "cat", "{input}")
+	g.Eventually("the cause to be given", func() bool { return strings.Contains(g.Run("why", task+".0"), `the folder "empty" is empty`) })
+	g.Write(g.Archive, "empty/f", []byte("now"))
+	g.prints(task, "now")
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,6 +50,7 @@ type order struct {
 	cancel    context.CancelFunc // set while it is being staged
 	notBefore time.Time
 	tries     tries
+	failure   error // of its last pass
 	// lacking names the caches of FromRegion that have failed this pass, so that each costs a round trip once and not for every run.
 	lacking sync.Map
 }
@@ -196,7 +198,7 @@ func (s *stager) finish(o *order, err error) {
 	o.cancel()
 	o.cancel = nil
 	s.active--
-	if err != nil {
+	if o.failure = err; err != nil {
 		if err = o.tries.fail(err, s.cache.patience()); err == nil {
 			pause := min(10*time.Millisecond<<min(o.tries.failures, 10), s.cache.longestPause())
 			o.lacking.Clear()
@@ -228,6 +230,19 @@ func (s *stager) delayedFiles() []uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Sorted(maps.Keys(s.delayed))
+}
+
+// failing returns why the first few orders have failed, for `tess why`.
+func (s *stager) failing() (failing []*api.Unavailable) {
+	const most = 64
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.queue {
+		if o.failure != nil && len(failing) < most {
+			failing = append(failing, &api.Unavailable{File: o.GetFile().GetId(), Reason: strings.ToValidUTF8(o.failure.Error(), "?")})
+		}
+	}
+	return failing
 }
 
 // loanFor returns the first order that names another region to copy a file from, or nil.

@@ -32,6 +32,7 @@ func (c *Cache) tell(ctx context.Context) error {
 			<-tick.C
 		}
 		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable(), Delayed: c.stager.delayedFiles()}
+		req.Failing = c.stager.failing()
 		if reset {
 			c.Blocks.Retell()
 			req.Staged = c.stager.history()
