@@ -132,3 +132,18 @@ func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.
 	g.Advance(began + 10_000)
 	g.expect([2]uint64{task, spot})
 }
+
+func TestJobsDoNotWaitBesideIdleSlotsForOneBusySteadySlotElsewhere(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Region: "a", Cores: 8, Reclaimable: true})
+	g.join(Machine{Region: "b", Cores: 1})
+	g.submit(Task{User: "u"}, many(6, Job{})...)
+	g.match()
+	for range 4 {
+		g.Advance(g.state.Now + lease/4)
+		g.match()
+	}
+	if len(g.running) != 6 {
+		t.Errorf("%d jobs of 6 run after a lease", len(g.running))
+	}
+}

@@ -110,7 +110,11 @@ func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 	for _, sh := range j.Class.Shapes {
 		if r := sh.Region; m.mayRunSteady(j, sh) {
 			// It may be the last of those that find no free core there.
-			queue := max(r.Unsaved-float64(m.SteadyFreeFor(j, r))*length, 0)
+			work := r.Unsaved
+			if j.Home != r && unknownLength(j) { // r counts only its own jobs
+				work += j.Work()
+			}
+			queue := max(work-float64(m.SteadyFreeFor(j, r))*length, 0)
 			wait = min(wait, queue/float64(r.Steady))
 		}
 	}
