@@ -12,9 +12,14 @@ import (
 // mostOutOfReach is how many pilots may leave a job to the next for that. By then the scheduler prefers another site.
 const mostOutOfReach = 3
 
+// FinalOnReach reports whether an attempt takes what it cannot reach for lost.
+func FinalOnReach(id *api.AttemptID, earlier []*queue.Run) bool {
+	return timesOutOfReach(id, earlier) >= mostOutOfReach
+}
+
 // heard returns the addresses of the stores, and of some regions' caches, that are up. It has none for an attempt whose word is to be final.
 func (b *Builder) heard(id *api.AttemptID, earlier []*queue.Run, regions ...string) (addresses []string) {
-	if b.Nodes == nil || timesOutOfReach(id, earlier) >= mostOutOfReach {
+	if b.Nodes == nil || FinalOnReach(id, earlier) {
 		return nil
 	}
 	for _, state := range b.Nodes() {

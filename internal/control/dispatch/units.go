@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/dial"
@@ -171,7 +172,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		}
 		u.Starved = u.Starved || a.Starved()
 	}
-	u.Avoid, u.Outgrew = avoided(p)
+	u.Avoid, u.Outgrew, u.Missed = avoided(p)
 	if p.Merges() {
 		u.Resume = nearParts(j)
 	}
@@ -180,13 +181,18 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 
 // avoided returns where a piece has failed, beginning with the so many places that it only outgrew.
 // One where it ran out of time that had been raised already may hang its jobs, and is not among those.
-func avoided(p *queue.Piece) (places []schedule.Place, outgrew int) {
-	raised := false
+// It ends with the so many where it missed its software or its progress, unless one more miss would give that progress up.
+func avoided(p *queue.Piece) (places []schedule.Place, outgrew, missed int) {
+	var misses []schedule.Place
+	raised, final := false, binding.FinalOnReach(&api.AttemptID{Attempt: p.NextAttempt}, p.Earlier)
 	for _, a := range p.Avoided() {
 		at, late := place(a.GetSite(), a.GetHost(), a.GetPilot()), a.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME
-		if !queue.Outgrew(a) || late && raised {
+		switch {
+		case a.OutOfReach() && !final:
+			misses = append(misses, at)
+		case !queue.Outgrew(a) || late && raised:
 			places = append(places, at)
-		} else {
+		default:
 			places = slices.Insert(places, 0, at)
 			outgrew++
 		}
@@ -194,10 +200,10 @@ func avoided(p *queue.Piece) (places []schedule.Place, outgrew int) {
 	}
 	for _, run := range p.Earlier {
 		if a := run.GetAttempt(); a.GotNoSoftware() { // no region is told to fetch that, so only trying shows which can
-			places = append(places, place(a.GetSite(), a.GetHost(), a.GetPilot()))
+			misses = append(misses, place(a.GetSite(), a.GetHost(), a.GetPilot()))
 		}
 	}
-	return places, outgrew
+	return append(places, misses...), outgrew, len(misses)
 }
 
 // timeToSave is how long a job that saves must run before it can. With only steps that is one of them, since

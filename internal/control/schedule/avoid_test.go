@@ -15,3 +15,23 @@ func TestAJobGoesBackToWhereItRanOutOfTimeRatherThanWhereItFailed(t *testing.T) 
 		})
 	}
 }
+
+func TestAJobGoesBackSoonToWhereItOnlyMissedItsData(t *testing.T) {
+	for times := 1; times <= 2; times++ {
+		eachPolicy(t, func(t *testing.T, g *rig) {
+			busy := g.join(Machine{Region: "a", Cores: 1})
+			g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
+			bad, healed := g.join(Machine{Region: "a", Cores: 1}), g.join(Machine{Region: "a", Cores: 1})
+			job := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}, Missed: times}
+			for range times {
+				job.Avoid = append(job.Avoid, g.state.Pilots[healed].Machine.Place)
+			}
+			task := g.submit(Task{User: "u"}, job, job)
+			g.expect()
+			g.Advance(g.state.Now + float64(10*times-1)*lease)
+			g.expect()
+			g.Advance(g.state.Now + 2*lease)
+			g.expect([2]uint64{task, healed})
+		})
+	}
+}

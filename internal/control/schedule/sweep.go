@@ -111,10 +111,12 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.Weigh(1)
 		j.SetHome(home)
 	}
+	avoided := len(j.Avoid) > 0
+	s.state.Forgive(j)
 	s.stager.ReviewJob(j)
 	s.place(j)
 	for i, sp := range j.Spots {
-		if sp.Lane != nil && len(j.Avoid) > 0 { // it may have stopped waiting for another machine
+		if sp.Lane != nil && avoided { // it may have stopped waiting for another machine
 			s.state.Regions[i].Stir()
 		}
 	}

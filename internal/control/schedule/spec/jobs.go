@@ -43,6 +43,8 @@ type Job struct {
 	Avoid    []Place // where it failed
 	// Outgrew counts the first of them, where it only ran out of something that it now has more of.
 	Outgrew int
+	// Missed counts the last of them, where it only could not reach what it needs. That may have passed.
+	Missed int
 	// AvoidsUntil is when it may go back to those places if no other is known.
 	AvoidsUntil float64
 	// Lost is how long each of its interrupted attempts computed, if it cannot save.

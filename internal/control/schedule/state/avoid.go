@@ -58,6 +58,8 @@ func (j *Job) novelty(at spec.Place) Novelty {
 const (
 	// avoidLeases bounds the wait for another machine, which may be kept busy or never get the job's inputs.
 	avoidLeases = 240
+	// missedLeases bounds it, for each time, where the job only could not reach what it needs.
+	missedLeases = 10
 	// cachelessLeases bounds it for one whose region has no cache that is heard, as while that starts.
 	cachelessLeases = 10
 	// awayLeases is how long a pilot that has stopped taking work still counts, since it may only have lost touch. The last mostAway do.
@@ -74,6 +76,13 @@ type away struct {
 // NoteAway records that p has stopped taking work.
 func (s *Grid) NoteAway(p *Pilot) {
 	s.away = append(s.away[max(len(s.away)-mostAway+1, 0):], away{p, s.Now})
+}
+
+// Forgive lets a waiting job go back to where it could not reach what it needs, once it has waited long enough for another machine.
+func (s *Grid) Forgive(j *Job) {
+	if s.Now-j.Entered > float64(j.Missed)*missedLeases*s.Config.Lease {
+		j.Avoid, j.Missed = j.Avoid[:len(j.Avoid)-j.Missed], 0
+	}
 }
 
 // Newest returns the most novelty that a waiting job can find in r, or in any region if r is nil.

@@ -64,6 +64,7 @@ type Job struct {
 	Starved     bool
 	Avoid       []spec.Place
 	Outgrew     int
+	Missed      int
 	AvoidsUntil float64
 	Resume      *Region // where its checkpoint or its parts are
 	Homing      bool    // only that region may take it yet
