@@ -58,6 +58,8 @@ type Cache struct {
 	fitness *fitness
 	// suspects are the servers, by name, that failed a run which no other could supply.
 	suspects sync.Map
+	// vouched has those of them that a peer has said it reaches, since the last look.
+	vouched sync.Map
 	// recalled says that a peer needs this cache back, though it is cut off.
 	recalled atomic.Bool
 	bound    *boundFiles
@@ -96,6 +98,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)
+	c.members.asked = func(address, server string) { go c.vouch(address, server) }
 	c.link = newLink()
 	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
 	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
@@ -106,8 +109,9 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	n.SetStatus(c.status)
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle(content.Route, content.Handler(c.lend), auth.Data, api.Role_ROLE_CACHE)
-	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("POST "+membersPath, http.HandlerFunc(c.serveProbe), auth.Data, api.Role_ROLE_CACHE)
 	n.Handle("GET "+reachPath+"{server}", http.HandlerFunc(c.serveReach), auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("GET "+vouchPath+"{server}", http.HandlerFunc(c.serveVouch), auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
 

@@ -20,6 +20,10 @@ const (
 	reachPath = "/v1/reaches/"
 	// recallQuery makes that a call for help, which a cache answers even if it has stepped aside for another server.
 	recallQuery = "recall"
+	// missesHeader is how a cache that can call no peer asks: its answer to a probe names the servers that it misses.
+	missesHeader = "Tess-Misses"
+	// vouchPath tells it that the caller is fit and reaches the server of that name.
+	vouchPath = "/v1/vouches/"
 	// cutLooks is how many looks in a row, a patience apart, must find a server to be in reach of others only.
 	cutLooks = 3
 )
@@ -37,13 +41,43 @@ func (c *Cache) reaches(ctx context.Context, server *api.Node) bool {
 	return signs() != before
 }
 
+// standsIn reports whether this cache reaches the origin or store of that name, and is fit or recalled.
+func (c *Cache) standsIn(ctx context.Context, name string, recalled bool) bool {
+	server := c.node.Directory().Node(name)
+	role := server.GetRole()
+	return (role == api.Role_ROLE_ORIGIN || role == api.Role_ROLE_STORE) && (recalled || !c.unfit()) && c.reaches(ctx, server)
+}
+
 func (c *Cache) serveReach(w http.ResponseWriter, r *http.Request) {
-	server := c.node.Directory().Node(r.PathValue("server"))
 	recall := r.URL.Query().Has(recallQuery) && c.onlyCutOff()
-	if role := server.GetRole(); role != api.Role_ROLE_ORIGIN && role != api.Role_ROLE_STORE || c.unfit() && !recall || !c.reaches(r.Context(), server) {
+	if !c.standsIn(r.Context(), r.PathValue("server"), recall) {
 		w.WriteHeader(http.StatusServiceUnavailable)
 	} else if recall {
 		c.recalled.Store(true)
+	}
+}
+
+func (c *Cache) serveProbe(w http.ResponseWriter, r *http.Request) {
+	if c.members.unanswered() {
+		for _, name := range c.suspectNames() {
+			w.Header().Add(missesHeader, name)
+		}
+	}
+	c.members.ServeHTTP(w, r)
+}
+
+// vouch tells the peer at an address if this cache could stand in for it with a server.
+func (c *Cache) vouch(address, name string) {
+	ctx, cancel := context.WithTimeout(c.life, 2*c.originPatience())
+	defer cancel()
+	if c.standsIn(ctx, name, false) {
+		c.members.answersOK(ctx, "https://"+address+vouchPath+name)
+	}
+}
+
+func (c *Cache) serveVouch(_ http.ResponseWriter, r *http.Request) {
+	if name := r.PathValue("server"); slices.Contains(c.suspectNames(), name) {
+		c.vouched.Store(name, true)
 	}
 }
 
@@ -81,7 +115,6 @@ func (m *members) answersOK(ctx context.Context, url string) bool {
 func (c *Cache) watchSources(ctx context.Context) error {
 	looks := map[string]int{}
 	for {
-		probed := c.members.probed.Load()
 		select {
 		case <-time.After(c.patience()):
 		case <-ctx.Done():
@@ -91,12 +124,11 @@ func (c *Cache) watchSources(ctx context.Context) error {
 			c.suspects.Clear()
 			clear(looks)
 		}
-		oneWay := c.members.unanswered() && c.members.probed.Load() != probed
 		names := c.suspectNames()
 		found := make([]string, len(names))
 		var looking sync.WaitGroup
 		for i, name := range names {
-			looking.Go(func() { found[i] = c.lookAt(ctx, name, oneWay) })
+			looking.Go(func() { found[i] = c.lookAt(ctx, name) })
 		}
 		looking.Wait()
 		reason := ""
@@ -111,13 +143,14 @@ func (c *Cache) watchSources(ctx context.Context) error {
 	}
 }
 
-// lookAt says why another cache would do better with a suspect, if one would. oneWay says that peers call this cache, and it cannot call them.
-func (c *Cache) lookAt(ctx context.Context, name string, oneWay bool) (reason string) {
+// lookAt says why another cache would do better with a suspect, if one would.
+func (c *Cache) lookAt(ctx context.Context, name string) (reason string) {
+	_, vouched := c.vouched.LoadAndDelete(name)
 	switch server := c.node.Directory().Node(name); {
 	case server == nil || c.reaches(ctx, server):
 		c.suspects.Delete(name)
-	case oneWay:
-		return fmt.Sprintf("it cannot reach the %s %s, nor call the caches that call it", server.GetRole().Word(), name)
+	case vouched:
+		return fmt.Sprintf("it cannot reach the %s %s, nor call the cache that can", server.GetRole().Word(), name)
 	case c.peerReaches(ctx, server):
 		return fmt.Sprintf("it cannot reach the %s %s, which another cache can", server.GetRole().Word(), name)
 	}

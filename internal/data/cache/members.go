@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -26,7 +25,8 @@ type members struct {
 	client  *http.Client
 	unfit   func() bool
 	adopted chan struct{}
-	probed  atomic.Int64 // counts the others' probes
+	// asked is told of each server that the member at an address misses. See missesHeader.
+	asked func(address, server string)
 
 	mu    sync.Mutex
 	view  *view

@@ -130,6 +130,9 @@ func (m *members) exchange(ctx context.Context, address string, list *api.Direct
 		return err
 	}
 	defer resp.Body.Close()
+	for _, server := range resp.Header.Values(missesHeader) {
+		m.asked(address, server)
+	}
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("%w %s", errRefused, resp.Status)
 	}
@@ -157,7 +160,6 @@ func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	m.probed.Add(1)
 	body, err := proto.Marshal(m.current().list)
 	if err != nil || m.unfit() {
 		http.Error(w, "the cache has stepped aside", http.StatusInsufficientStorage)

@@ -89,6 +89,21 @@ func TestACacheThatCannotCallOutStepsAside(t *testing.T) {
 	r.awaitProblem(c, "")
 }
 
+func TestACacheStaysIfThePeerThatItCannotCallMissesTheOriginToo(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 1, 1<<30)
+	c, _ := r.startCutFrom("sound", r.caches["c0"].node.Address)
+	r.settle()
+	r.origins[0].stop()
+	waittest.Until(t, "it gives up on its peer", c.members.unanswered)
+	c.suspects.Store("o0", true)
+	well := c.fitness.whileWell()
+	select {
+	case <-well.Done():
+		t.Error(context.Cause(well))
+	case <-time.After(3 * cutLooks * c.patience()):
+	}
+}
+
 func TestACacheThatOnlyItsReadersReachStepsAside(t *testing.T) {
 	r := newRegion(t, shortLease, 1, 1, 1<<30)
 	r.caches["c0"].stop() // to the other cache, that is the same as a cut
