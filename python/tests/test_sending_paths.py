@@ -205,3 +205,25 @@ def test_a_lack_by_a_relative_name_is_noticed(tmp_path):
     (tmp_path / "job").mkdir()
     expected, got = with_files(tmp_path, "import os\nfn = lambda: os.path.exists('sf.json')", {"sf.json": "2"}, [])
     assert got == expected or "cannot see" in got
+
+
+@pytest.mark.parametrize("use", ["os.path.realpath(LINK)[-9:]", "pathlib.Path(LINK).is_symlink()"])
+def test_a_sent_link_that_a_job_sees_is_a_link(tmp_path, use):
+    script = "import os, pathlib\nos.remove('now.txt')\nos.symlink('2018.txt', 'now.txt')\n"
+    script += f"LINK = os.path.abspath('now.txt')\nfn = lambda: {use}"
+    expected, got = with_files(tmp_path, script, {"now.txt": "3", "2018.txt": "3"}, ["now.txt"], shared=True)
+    assert got == expected
+
+
+@pytest.mark.parametrize(("other", "printed"), [("sf.txt", "True\n"), ("other.txt", "cannot see")])
+def test_a_file_that_is_missed_beside_a_module_may_be_found_by_its_sent_name(tmp_path, other, printed):
+    module = BESIDE + f"os.path.exists(here() + '/data/sf.txt') or pathlib.Path('{other}').exists()"
+    files = {"mine.py": module, "data/sf.txt": "3", "sf.txt": "3"}
+    send = SEND.replace("[]", "['mine.py', 'data/sf.txt']")
+    assert printed in with_files(tmp_path, "from mine import fn", files, ["mine.py", "sf.txt"], send=send)[1]
+
+
+def test_an_object_that_holds_such_a_path_may_be_logged(tmp_path):
+    script = f"{HOLDS}{OPENS}import logging\nclass Config:\n    def __repr__(self): return repr(SF)\n"
+    script += "def fn(): return logging.warning('%s', Config()), opens('sf')"
+    assert with_files(tmp_path, script, DATA, DATA) == ("(None, True)\n",) * 2

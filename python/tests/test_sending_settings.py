@@ -1,7 +1,9 @@
 """What own modules set in packages is in force in a job, or the job fails by name."""
 
+from importlib.util import find_spec
+
 import pytest
-from test_sending import UNKEYED, with_files
+from test_sending import SEND, UNKEYED, python, with_files
 from test_sending_limits import both
 
 ROOT = """\
@@ -10,6 +12,9 @@ class gInterpreter:
     def Declare(code): gInterpreter.code = code; return True
 class gStyle:
     def SetOptStat(value): gInterpreter.path = value
+class gROOT:
+    def cd(): pass
+def SetOwnership(thing, owns): pass
 """
 ONCE = "import numpy as np, ROOT\nDONE = False\nTABLE, LIST, SEEN = None, [], set()\n"
 ONCE += "def fn():\n    set_up()\n    return np.geterr()['divide'], vars(ROOT.gInterpreter).get('code'), LIST\n"
@@ -134,10 +139,13 @@ def test_a_dictionary_that_is_filled_from_a_set_may_have_any_order(tmp_path, rea
     assert both(tmp_path, module + f"def fn(): return {reads} > 0", send=UNKEYED) == ("True\n", "True\n")
 
 
-@pytest.mark.xfail(reason="only the sources of modules are read, and a job does not run the script")
 @pytest.mark.parametrize(
     "script",
     [
+        pytest.param(
+            "np.setbufsize(16)\ndef fn(): return np.getbufsize()",
+            marks=pytest.mark.xfail(reason="a job does not run the script, and only some settings are read"),
+        ),
         "np.seterr(divide='raise')\ndef fn(): return np.geterr()",
         "DONE = False\ndef fn():\n    global DONE\n    if not DONE: DONE = np.seterr(divide='raise')\n"
         "    return np.geterr()\nfn()",
@@ -146,3 +154,103 @@ def test_a_dictionary_that_is_filled_from_a_set_may_have_any_order(tmp_path, rea
 def test_a_setting_that_the_script_has_made_is_noticed(tmp_path, script):
     expected, got = both(tmp_path, "", "import numpy as np\n" + script)
     assert got == expected or "RuntimeError" in got
+
+
+@pytest.mark.parametrize(
+    ("module", "script"),
+    [
+        ("", "import decimal as d\nd.getcontext().prec = 3\nfn = lambda: d.Decimal(1) / 3"),
+        ("", "import decimal as d\nd.getcontext().rounding = d.ROUND_UP\nfn = lambda: round(d.Decimal('.21'), 1)"),
+        ("", "import decimal as d\nd.getcontext().traps[d.DivisionByZero] = False\nfn = lambda: d.Decimal(1) / 0"),
+        ("import numpy as np\nnp.seterr(all='raise')\nfn = np.geterr", "from mine import *\nnp.seterr(over='warn')"),
+        ("", "import numpy as np\nnp.seterrcall(max)\nnp.seterr(all='call')\nfn = lambda: np.ones(1) / 2"),
+    ],
+)
+def test_a_job_has_the_callers_settings(tmp_path, module, script):
+    expected, got = both(tmp_path, module, script)
+    assert got == expected
+
+
+ROOTS = """\
+import ROOT
+ROOT.TH1.StatOverflows(True)
+ROOT.TH1.SetDefaultSumw2()
+ROOT.Math.MinimizerOptions.SetDefaultMinimizer("Minuit", "Simplex")
+ROOT.Math.MinimizerOptions.SetDefaultTolerance(5)
+ROOT.Math.IntegratorOneDimOptions.SetDefaultIntegrator("Gauss")
+def fn():
+    from ROOT import Math, TH1D
+    h, fits = TH1D("h", "", 1, 0, 1), Math.MinimizerOptions()
+    h.Fill(7)
+    names = fits.MinimizerType(), fits.MinimizerAlgorithm(), Math.IntegratorOneDimOptions().Integrator()
+    return h.GetMean(), h.GetSumw2N(), fits.Tolerance(), *map(str, names)
+"""
+
+
+@pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
+def test_a_job_has_the_callers_settings_of_root(tmp_path):
+    assert both(tmp_path, "", ROOTS) == ("(7.0, 3, 5.0, 'Minuit', 'Simplex', 'Gauss')\n",) * 2
+
+
+@pytest.mark.skipif(not find_spec("ROOT"), reason="needs ROOT")
+def test_default_settings_do_not_change_what_is_sent(tmp_path):
+    (tmp_path / "home").mkdir()
+    sent = set()
+    for start in ("", "import ROOT, numpy, decimal; ROOT.TH1D; decimal.Decimal(1) / 3"):
+        script = f"{start}\ndef fn(): import ROOT{SEND}print('ROOT' in sys.modules)"
+        assert python(tmp_path / "home", script) == f"{bool(start)}\n"
+        sent.add((tmp_path / "sent").read_bytes())
+    assert len(sent) == 1
+
+
+def test_a_setting_of_root_is_not_read_for_a_function_that_does_without(tmp_path):
+    script = "import sys, types\nsys.modules['ROOT'] = types.SimpleNamespace(app=1)\nfn = lambda: 1"
+    assert both(tmp_path, "", script) == ("1\n", "1\n")
+
+
+OPTION = "import numpy as np\nYEAR = 2016\ndef set_year(year):\n    global YEAR\n    if year == YEAR: return\n"
+OPTION += "    YEAR = year\n    np.seterr(divide='ignore')\n"
+
+
+@pytest.mark.parametrize(
+    "rest",
+    ["fn = lambda: np and config.YEAR", "from mine import fn"],
+)
+def test_an_option_that_guards_a_setting_is_sent(tmp_path, rest):
+    files = {"config.py": OPTION, "mine.py": "import config, numpy\ndef fn(): return numpy and config.YEAR"}
+    script = f"import config, numpy as np\nconfig.set_year(2018)\n{rest}"
+    assert with_files(tmp_path, script, files, files) == ("2018\n", "2018\n")
+
+
+@pytest.mark.parametrize(
+    ("module", "rest", "reason"),
+    [
+        ("", "fn = lambda: np and vars(config)['YE' + 'ar'.upper()]", "config.YEAR says"),
+        ("", "fn = lambda: np and config.set_year and config.YEAR", "config.YEAR says that a package has been set up"),
+        ("import config\nDeclare = len\nDeclare([config.YEAR])", "import mine\nfn = lambda: np and mine", "into C++"),
+    ],
+)
+def test_such_an_option_is_not_put_back_in_silence(tmp_path, module, rest, reason):
+    files = {"config.py": OPTION, "mine.py": module}
+    assert reason in with_files(tmp_path, f"import config, numpy as np\nconfig.set_year(2018)\n{rest}", files, files)[1]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "if TABLE is None:\n        ROOT.gROOT.cd()\n        TABLE = [1]\n    return TABLE",
+        "if TABLE is None:\n        TABLE = [1]\n        ROOT.SetOwnership(TABLE, False)\n    return TABLE",
+        "if not DONE:\n        log.info('once')\n        ROOT.gInterpreter.code = 'macro'\n        DONE = True",
+    ],
+)
+def test_a_table_or_a_message_under_a_flag_is_accepted(tmp_path, body):
+    module = f"import logging\nlog = logging.getLogger()\n{ONCE}{body}"
+    expected, got = with_root(tmp_path, module, TRIED)
+    assert got == expected
+
+
+@pytest.mark.parametrize(("last", "printed"), [("", "7\n"), ("STEPS['a']()", "the import of mine stopped")])
+def test_an_import_may_stop_before_it_only_names_a_function(tmp_path, last, printed):
+    module = f"import numpy as np\n{STOPS}def fn():\n    np.seterr(divide='raise')\n    return GAIN\n"
+    files = {"mine.py": module + "STEPS = {'a': fn}\n" + last, "gain.txt": "7"}
+    assert printed in with_files(tmp_path, "from mine import fn", files, ["mine.py"])[1]

@@ -3,6 +3,7 @@
 import importlib
 import os
 import sys
+import traceback
 from dataclasses import dataclass
 from pathlib import PurePath
 from typing import Any, ClassVar, NoReturn, Self
@@ -39,7 +40,9 @@ class AbsentPath(Absent):
         frame = sys._getframe(1)
         while frame.f_back and frame.f_globals is globals():
             frame = frame.f_back
-        if frame.f_globals.get("__name__") not in ("logging", "traceback"):  # which only lose a message
+        calls = {(outer.f_globals.get("__name__"), outer.f_code.co_name) for outer, _ in traceback.walk_stack(frame)}
+        is_logged = not calls.isdisjoint({("logging", "getMessage"), ("logging", "handleError")})
+        if not is_logged and frame.f_globals.get("__name__") not in ("logging", "traceback"):  # only a message is lost
             notes.refusals.add(self.__dict__["_reason"])
         super()._fail()
 

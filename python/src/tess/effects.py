@@ -16,6 +16,7 @@ _IDLE_SETTINGS = "random|thread|implicitmt|setbatch|errorignorelevel|printoption
 _PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
+_NAMING = (ast.Attribute, ast.alias)
 _Function = ast.FunctionDef | ast.AsyncFunctionDef
 _CONSTRUCTORS = {"__new__", "__init__", "__post_init__"}
 
@@ -120,6 +121,8 @@ def _is_setting(package: str, statement: ast.AST, functions: set[str]) -> bool:
     words = _words(statement)
     if package in _PER_PROCESS or words & _COMPILERS or re.search(_IDLE_SETTINGS, " ".join(words).lower()):
         return False
+    if re.match(r"(\w+\.)?(gROOT\.cd|SetOwnership)\(", ast.unparse(statement)):  # these say who owns an object
+        return False
     nodes = list(ast.walk(statement))
     called = {word for node in nodes if isinstance(node, ast.Call) for word in _words(node.func)}
     if words & functions - called or any(isinstance(node, ast.Lambda) for node in nodes):
@@ -178,6 +181,8 @@ def _only_sets_up(statement: ast.stmt, flags: set[str], packages: set[str]) -> b
             return all(_only_sets_up(node, flags, packages) for node in (*statement.body, *statement.orelse))
         case ast.Assign(targets=[ast.Name(id=name)]):
             return name in flags
+        case ast.Expr(value=ast.Call(func=ast.Attribute(value=ast.Name(), attr="debug" | "info" | "warning"))):
+            return True
     roots = {name.id for name in _changed(statement)}
     return bool(roots) and roots <= {*flags, *packages, *_COMPILERS, "print"}
 
@@ -188,6 +193,19 @@ def _callers(words: set[str], calls: list[tuple[str, set[str]]]) -> set[str]:
     while more := {name for name, called in calls if called & found} - found:
         found |= more
     return found
+
+
+def _last_call(tree: ast.Module, words: set[str]) -> int:
+    """Return the last line at which an import may run one of the words. To put a function in a table runs nothing."""
+    last, words = 0, set(words)
+    for node in _top(tree):
+        if _words(_as_run(node)) & words:
+            is_idle = not any(isinstance(n, ast.Call) for n in ast.walk(node)) and _SETTING not in _words(node)
+            if is_idle and isinstance(node, ast.Assign | ast.AnnAssign) and not _changed(node):
+                words.update(_stored(node))
+            else:
+                last = node.end_lineno or 0
+    return last
 
 
 class Effects:
@@ -211,16 +229,15 @@ class Effects:
         self._compilers, self._declarers = _callers(_COMPILERS, calls), _callers(_COMPILERS - {_SETTING}, calls)
         self.ledgers: set[tuple[str, str]] = set()
         """The globals in which a function notes what it has declared or set. They are true of one process only."""
+        self.switches: set[tuple[str, str]] = set()
+        """Those of them that may as well be options, which code outside their module reads."""
         self.latches: set[tuple[str, str]] = set()
-        """The like, where the function does more than that. A job can neither run it again nor skip it."""
+        """Like ledgers, where the function does more than that. A job can neither run it again nor skip it."""
         for module, name, node in self._functions:
             if name in self._compilers:
                 self._find_flags(module, node, name in self._declarers)
         needed = self._compilers if used & _ROOT else _callers({_SETTING}, calls)
-        self.set_up_by = {
-            module: max((n.end_lineno or 0 for n in _top(tree) if _words(_as_run(n)) & needed), default=0)
-            for module, tree in self._trees.items()
-        }
+        self.set_up_by = {module: _last_call(tree, needed) for module, tree in self._trees.items()}
         """By module, the last line at which its import sets up a package that is used."""
         self._forget_idle_arguments()
         self._compiled = [(importer, *part) for importer in self._trees for part in self._compiling(importer)]
@@ -231,6 +248,7 @@ class Effects:
         ledgers = _ledgers(tree, function, guards) if declares else set()
         guarded = list(_guarded(function, self._compilers))
         private = _ledgers(tree, function, [guard for guard, _ in guarded])
+        private -= self._outside_names(module) if private else set()
         packages = {word for word, package in _packages(tree).items() if package not in self._own}
         parameters = {node.arg for node in ast.walk(function.args) if isinstance(node, ast.arg)}
         latches: set[str] = set()
@@ -241,9 +259,15 @@ class Effects:
                 for node in decided
             )
             latches |= tested & (_rebound(function) - private if is_plain else _rebound(function) | private)
+        self.switches |= {(module, name) for name in private - latches - ledgers}
         ledgers |= private - latches
         self.ledgers |= {(module, name) for name in ledgers}
         self.latches |= {(module, name) for name in latches - ledgers}
+
+    def _outside_names(self, module: str) -> set[str]:
+        """Return the names by which the other sources may read a module's globals."""
+        nodes = [node for name, tree in self._trees.items() if name != module for node in ast.walk(tree)]
+        return {n.attr if isinstance(n, ast.Attribute) else n.name for n in nodes if isinstance(n, _NAMING)}
 
     def unordered_globals(self) -> set[str]:
         """Return the names of those that may be made from a set, so that the order of their keys is a process's own."""

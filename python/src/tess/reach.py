@@ -68,6 +68,9 @@ class Reach:
             return True
         return module in self.held and not self.attributes.isdisjoint({name, *_REFLECTION, *_OWN_REFLECTION})
 
+    def may_read_from_outside(self, module: str, name: str) -> bool:
+        return module in self.held and (name in self.texts or not self.attributes.isdisjoint({name, *_REFLECTION}))
+
     def has_pickled(self, *names: str) -> bool:
         return any(all(name.encode() in data for name in names) for data in self.pickles)
 

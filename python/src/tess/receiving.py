@@ -13,7 +13,7 @@ from pathlib import PosixPath
 from types import FunctionType, ModuleType
 from typing import Any, NoReturn
 
-from tess import classes, digests, files, modules
+from tess import classes, digests, files, modules, settings
 from tess.absent import Absent, AbsentPath, Label, Unsendable, absent_for, installed_module
 from tess.modules import globals_of
 from tess.paths import Folders
@@ -158,7 +158,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
     unpickler = _Unpickler(data)
     sources, imported, working, environment = unpickler.load()
     script, late, compiled, ledgers, joined, needed, count = unpickler.load()
-    latches, set_up_by, unordered = unpickler.load()
+    latches, set_up_by, unordered, changed = unpickler.load()
     send, is_native, locates, compared, variables = unpickler.load()
     unpickler.is_ambiguous, unpickler.is_native = locates, is_native
     view = View()  # before an import binds a function that it replaces
@@ -235,6 +235,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         classes.match_subclasses(subclasses)
     if behaviors:
         importlib.import_module("awkward").behavior.update(behaviors)
+    settings.apply(changed)
     _kept.append(subclasses)
     notes.refusals.clear()  # those of the comparisons above
     sys.meta_path.append(view)

@@ -20,7 +20,7 @@ from types import ModuleType
 
 import cloudpickle
 
-from tess import classes, digests, files, modules, written
+from tess import classes, digests, files, modules, settings, written
 from tess.absent import Unsendable, kind_name
 from tess.effects import Effects
 from tess.modules import globals_of
@@ -69,6 +69,7 @@ class _Load:
     joined: dict[str, dict[str, str]] = field(default_factory=dict)  # by module, the C++ that a set may have ordered
     needed: dict[tuple[str, str], str] = field(default_factory=dict)  # see _needed
     is_native: bool = False  # whether sent code may open a file without Python
+    uses_root: bool = False
     locates: bool = False  # whether it may make a path from where it is
 
 
@@ -152,14 +153,17 @@ def _gather(value: object, own: dict[str, ModuleType]) -> _Load:
         if (name, key) not in load.values:
             load.compared[name, key, *attribute] = functools.reduce(getattr, (key, *attribute), own[name])
     load.late = _with_imports(reach.imports, load.sources)
-    load.ledgers, load.needed = sorted(effects.ledgers), dict(_needed(effects, load.sources))
-    load.latches, load.set_up_by = sorted(effects.latches & reach.globals), dict(sorted(effects.set_up_by.items()))
+    options = {n for n in effects.switches if n not in reach.globals or reach.may_read_from_outside(*n)}
+    load.ledgers, load.needed = sorted(effects.ledgers - options), dict(_needed(effects, load.sources))
+    load.latches = sorted((effects.latches | options) & reach.globals)
+    load.set_up_by = dict(sorted(effects.set_up_by.items()))
     unordered = effects.unordered_globals()
     load.unordered = [names for names in load.compiled if names[1] in unordered]
     for name, key in cpp.joined_globals():
         if type(text := load.values.get((name, key))) is str:
             load.joined.setdefault(name, {})[key] = text
     load.is_native = not reach.packages.isdisjoint(NATIVE)
+    load.uses_root = not reach.packages.isdisjoint({"ROOT", "cppyy"})
     load.locates = not _LOCATING.isdisjoint({*reach.attributes, *(name for _, name in reach.globals)})
     return load
 
@@ -207,7 +211,7 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False) -> 
         pickler = Pickler(out, own, Reach(), repeatable)
         pickler.dump((dict(sorted(sources.items())), imported, _folder(load), load.environment))
         pickler.dump((load.script, load.late, load.compiled, load.ledgers, load.joined, load.needed, len(values)))
-        pickler.dump((load.latches, load.set_up_by, load.unordered))
+        pickler.dump((load.latches, load.set_up_by, load.unordered, settings.changed(load.uses_root)))
         compared = {n: digests.of(item, ordered=n not in load.unordered) for n, item in load.compared.items()}
         pickler.dump((_sent(send), load.is_native, load.locates, compared, load.variables))
         for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it

@@ -10,12 +10,13 @@ import glob
 import io
 import os
 import re
+import stat
 import sys
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from importlib.machinery import ModuleSpec, PathFinder
-from pathlib import Path
+from pathlib import Path, PurePath
 from typing import Any, Self
 
 from tess import files
@@ -61,6 +62,8 @@ class View:
         self._copies: dict[str, str] | None = None
         self._beside: list[str] = []
         self._live: tuple[str, ...] = ()
+        self._sent_names: set[str] = set()
+        self._used: set[str] = set()  # what Python code has asked for by a sent file's relative name
         self._is_native = False
         self._start = os.getcwd() + "/"
         builtins.open = io.open = self._wrap(io.open, "file", opens=True)
@@ -84,6 +87,7 @@ class View:
         sent = (home for home, here in copies.items() if here.startswith(self._start) and here != home)
         self._live = tuple(home + "/" for home in sent if files.exists(home))
         self._copies, self._beside, self._is_native = copies, beside, is_native
+        self._sent_names = set(copies.values())
         notes.at_home = self._at_home
 
     def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> ModuleSpec | None:
@@ -124,6 +128,7 @@ class View:
             for folder in self._beside
             if os.path.join(folder, top) not in (self._copies or {})  # or else the job has all that was there
         ]
+        theirs = [home for home in theirs if (self._copies or {}).get(home) not in self._used]  # it was found elsewhere
         if self._is_jobs(path):
             return theirs
         neighbour = os.path.join(self._start, *relative.split("/")[:2])
@@ -154,11 +159,14 @@ class View:
         def call(*arguments: Any, **options: Any) -> Any:
             if not arguments and keyword in options:
                 arguments = (options.pop(keyword),)
+            if arguments and self._beside and isinstance(arguments[0], str | PurePath):
+                self._used.update({self._start + os.path.normpath(arguments[0])} & self._sent_names)
             if not arguments or not (path := self._theirs(arguments[0])):
                 return function(*arguments, **options)
             mode = arguments[1] if arguments[1:] else options.get("mode", options.get("flags", "r"))
             if files.exists(path):
-                is_read = _only_reads(mode) if opens else looks
+                follows = function.__name__ != "lstat" and options.get("follow_symlinks", True)
+                is_read = _only_reads(mode) if opens else looks and (follows or not _is_link(path))
                 if is_read and self._is_live(path) and (copy := self._sent(path)) and os.path.isfile(copy):
                     arguments = (copy, *arguments[1:])
             else:
@@ -250,6 +258,10 @@ def _pattern(event: str, arguments: tuple[Any, ...]) -> str:
     else:
         folder, pattern = arguments[0], ("**/" if event.endswith("rglob") else "") + str(arguments[1])
     return os.path.join(glob.escape(os.fsdecode(folder or "")), pattern)
+
+
+def _is_link(path: str) -> bool:
+    return stat.S_ISLNK(_stat(path, follow_symlinks=False).st_mode)
 
 
 def _only_reads(mode: object) -> bool:
