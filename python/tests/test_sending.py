@@ -271,7 +271,7 @@ def at_home(folder, script, **env):
     return printed
 
 
-def in_job(folder, script=RUN, inside=".", **env):
+def in_job(folder, script=RUN, inside=".", sent=(), **env):
     """Return what a job prints, or the reason if result() would refuse it once the hidden home is back."""
     result, home, hidden = folder / "result", folder / "home", folder / "hidden"
     got = python(folder / inside, script + NOTE % result, **env)
@@ -283,7 +283,7 @@ def in_job(folder, script=RUN, inside=".", **env):
         if hidden.exists():
             shutil.rmtree(home, ignore_errors=True)  # the job may have written there
             afterwards.callback(hidden.rename(home).rename, hidden)
-        return lacking.complaint(reader.lacks()) or got
+        return lacking.complaint(reader.lacks(), lacking.Working(str(home), sent)) or got
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -376,12 +376,12 @@ def with_files(folder, script, files, sent, shared=False, send=SEND):
         for name in names:
             (folder / place / name).parent.mkdir(parents=True, exist_ok=True)
             (folder / place / name).write_text(files[name])
-    send = send.replace("[]", repr(sorted({name.partition("/")[0] for name in sent})))
+    send = send.replace("[]", repr(tops := sorted({name.partition("/")[0] for name in sent})))
     expected = python(folder / "home", script + send.replace("../sent", f"{folder}/job/sent") + "print(fn())")
     assert "Error" not in expected
     if not shared:
         (folder / "home").rename(folder / "hidden")
-    got = in_job(folder, "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN, "job")
+    got = in_job(folder, "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN, "job", tops)
     if not shared:
         shutil.rmtree(folder / "home", ignore_errors=True)  # the job may have written there
         (folder / "hidden").rename(folder / "home")

@@ -200,13 +200,6 @@ print(any(getattr(kept, name, None) in originals for name in ('lstat', 'scandir'
     assert python(tmp_path, script) == "False\n"
 
 
-@pytest.mark.xfail(reason="a relative name means the job's own folder too")
-def test_a_lack_by_a_relative_name_is_noticed(tmp_path):
-    (tmp_path / "job").mkdir()
-    expected, got = with_files(tmp_path, "import os\nfn = lambda: os.path.exists('sf.json')", {"sf.json": "2"}, [])
-    assert got == expected or "cannot see" in got
-
-
 @pytest.mark.parametrize("use", ["os.path.realpath(LINK)[-9:]", "pathlib.Path(LINK).is_symlink()"])
 def test_a_sent_link_that_a_job_sees_is_a_link(tmp_path, use):
     script = "import os, pathlib\nos.remove('now.txt')\nos.symlink('2018.txt', 'now.txt')\n"

@@ -27,6 +27,8 @@ HASHING = {"PYTHONHASHSEED": "0"}
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _sent: dict[int, dict[str, type]] = {}
+# By task, what its functions' relative names meant. Only the session that called map knows.
+_working: dict[int, lacking.Working] = {}
 
 
 @dataclass(frozen=True)
@@ -75,7 +77,7 @@ class MapTask(Task, Generic[T]):
                 if not path.exists():
                     continue
                 values = (reader := Reader(path.read_bytes(), classes)).load()
-                if complaint := lacking.complaint(reader.lacks()):
+                if complaint := lacking.complaint(reader.lacks(), _working.get(self.id)):
                     raise TaskFailed(f"the result of task {self.id} may be wrong, since {complaint}")
                 for value in values:
                     if name in results:
@@ -138,11 +140,12 @@ def map(
     given |= {**options, "dataset": dataset, "software": software}
     given["env"] = {**ALLOCATOR, **HASHING, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
+    working = lacking.Working(os.curdir, sent)
     with tempfile.TemporaryDirectory() as folder:
         classes = parcel.write(Path(folder), fn, reduce, reading, sent, repeatable=bool(options.get("key")))
         given["send"] = [Path(folder, parcel.NAME), *sent]
         task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
-    _sent[task.id] = classes
+    _sent[task.id], _working[task.id] = classes, working
     if "input_task" not in options and task.status()["total"] == 1:
         return MapTask(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk")}

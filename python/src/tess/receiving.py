@@ -179,6 +179,7 @@ def loads(data: bytes) -> tuple[Any, dict[str, type]]:
         if not _matches(os.environ.get(name), variables[name], folders):
             raise RuntimeError(f"an import gives a package the variable {name}, which the job lacks: give it in env=")
     unpickler.moved, unpickler.adopter.modules = folders.moved(made.values(), imported), imported
+    notes.relatives.own = {*sources, "__main__"}
     view.show(folders.copies(send), folders.beside(), is_native)
     if is_native:
         near = [*send, *(source.file or "" for source in sources.values())]

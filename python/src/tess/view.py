@@ -88,7 +88,7 @@ class View:
         self._live = tuple(home + "/" for home in sent if files.exists(home))
         self._copies, self._beside, self._is_native = copies, beside, is_native
         self._sent_names = set(copies.values())
-        notes.at_home = self._at_home
+        notes.at_home, notes.relatives.folder = self._at_home, self._start
 
     def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> ModuleSpec | None:
         """Look for a module that no other finder has in the copies of the caller's folders, or note the lack."""
@@ -115,6 +115,21 @@ class View:
             return None
         plain = os.path.normpath(os.fsdecode(path))
         return plain if plain.startswith("/") and (self._beside or not self._is_jobs(plain)) else None
+
+    def _relative(self, path: Any) -> str | None:
+        """Return the relative name of a path in the job's folder."""
+        if self._copies is not None and isinstance(path, str | bytes | os.PathLike):
+            with suppress(OSError):  # the working folder has been removed
+                if (whole := os.path.abspath(os.fsdecode(path))).startswith(self._start):
+                    return whole.removeprefix(self._start)
+        return None
+
+    def _wants(self, path: Any, is_pattern: bool = False) -> None:
+        """Note a relative name. An absolute path in the job's folder may be one beside a module instead."""
+        if not (name := self._relative(path)) or (self._beside and os.path.isabs(path)):
+            return
+        if is_pattern or not files.exists(self._start + name):
+            notes.relatives.wanted(name if is_pattern else glob.escape(name))
 
     def _is_jobs(self, path: str) -> bool:
         return (path + "/").startswith(self._start) and not path.startswith(tuple(self._copies or {}))
@@ -161,6 +176,8 @@ class View:
                 arguments = (options.pop(keyword),)
             if arguments and self._beside and isinstance(arguments[0], str | PurePath):
                 self._used.update({self._start + os.path.normpath(arguments[0])} & self._sent_names)
+            if arguments and options.get("dir_fd") is None:
+                self._wants(arguments[0])
             if not arguments or not (path := self._theirs(arguments[0])):
                 return function(*arguments, **options)
             mode = arguments[1] if arguments[1:] else options.get("mode", options.get("flags", "r"))
@@ -181,6 +198,7 @@ class View:
 
     def _lister(self, function: Any, make: Callable[[list[_Entry]], object]) -> Any:
         def call(path: Any = None) -> Any:
+            self._wants(path)
             if not (folder := self._theirs(path)):
                 return function(path)
             if not (copy := self._copy(folder)) or not files.exists(copy):
@@ -209,6 +227,7 @@ class View:
             for path in arguments[:2]:
                 self._prepare(path, False)
         elif event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
+            self._wants(_pattern(event, arguments), is_pattern=True)
             if self._beside and (pattern := self._theirs(_pattern(event, arguments))) and self._is_jobs(pattern):
                 notes.matched(pattern)
         elif event in ("open", "os.listdir", "os.scandir", "sqlite3.connect", "subprocess.Popen", "os.system"):
@@ -225,6 +244,8 @@ class View:
 
     def _prepare(self, target: object, is_folder: bool) -> None:
         """Make a folder that the job has only been shown, since it is about to write there."""
+        if name := self._relative(target):
+            notes.relatives.changed.add(name.partition("/")[0])
         if not (path := self._theirs(target)):
             return
         notes.changes(path, is_folder)
