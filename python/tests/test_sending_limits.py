@@ -253,10 +253,20 @@ def test_compiled_code_finds_a_sent_file_by_a_path_that_the_function_joins(tmp_p
     assert got == expected or "RuntimeError" in got
 
 
-@pytest.mark.xfail(reason="what an import hands to a package is found from its source")
-def test_a_setting_that_reaches_a_package_through_an_object_is_noticed(tmp_path):
-    module = "import config, decimal\nC = decimal.getcontext()\nC.prec = config.PT\n"
-    script = "import config, decimal\nconfig.PT = 5\nimport mine\nfn = lambda: mine and decimal.Decimal(1) / 3"
+@pytest.mark.parametrize(
+    ("setting", "use"),
+    [
+        ("C = decimal.getcontext()\nC.prec = config.PT", "decimal.Decimal(1) / 3"),
+        pytest.param(
+            "C = csv\nC.field_size_limit(config.PT)",
+            "csv.field_size_limit()",
+            marks=pytest.mark.xfail(reason="what an import hands to a package is found from its source"),
+        ),
+    ],
+)
+def test_a_setting_that_reaches_a_package_through_an_object_is_noticed(tmp_path, setting, use):
+    module = f"import config, csv, decimal\n{setting}\n"
+    script = f"import config, csv, decimal\nconfig.PT = 5\nimport mine\nfn = lambda: mine and {use}"
     expected, got = both(tmp_path, module, script)
     assert got == expected or "RuntimeError" in got
 

@@ -220,3 +220,22 @@ def test_an_object_that_holds_such_a_path_may_be_logged(tmp_path):
     script = f"{HOLDS}{OPENS}import logging\nclass Config:\n    def __repr__(self): return repr(SF)\n"
     script += "def fn(): return logging.warning('%s', Config()), opens('sf')"
     assert with_files(tmp_path, script, DATA, DATA) == ("(None, True)\n",) * 2
+
+
+@pytest.mark.xfail(reason="of what is above the job's folder, only a missing neighbour is taken for the caller's")
+@pytest.mark.parametrize("look", ["os.path.exists(here() + '/../../sf.dat')", "len(glob.glob(here() + '/../*.dat'))"])
+def test_a_lack_far_above_a_sent_module_is_noticed(tmp_path, look):
+    (tmp_path / "job").mkdir()
+    (tmp_path / "job/mine.py").write_text(BESIDE + look)
+    files = {"src/ana/mine.py": BESIDE + look, "sf.dat": "3", "src/sf.dat": "3"}
+    script = "import sys\nsys.path.insert(0, 'src/ana')\nfrom mine import fn"
+    expected, got = with_files(tmp_path, script, files, [], send=SEND.replace("[]", "['src/ana/mine.py']"))
+    assert got == expected or "cannot see" in got
+
+
+@pytest.mark.xfail(reason="a link is sent as the file that it leads to")
+def test_a_sent_link_is_a_link_where_a_job_does_not_see_it(tmp_path):
+    script = "import os\nos.remove('now.txt')\nos.symlink('2018.txt', 'now.txt')\n"
+    script += "LINK = os.path.abspath('now.txt')\nfn = lambda: os.path.basename(os.path.realpath(LINK))"
+    expected, got = with_files(tmp_path, script, {"now.txt": "3", "2018.txt": "3"}, ["now.txt"])
+    assert got == expected or "cannot see" in got

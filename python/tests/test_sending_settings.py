@@ -254,3 +254,28 @@ def test_an_import_may_stop_before_it_only_names_a_function(tmp_path, last, prin
     module = f"import numpy as np\n{STOPS}def fn():\n    np.seterr(divide='raise')\n    return GAIN\n"
     files = {"mine.py": module + "STEPS = {'a': fn}\n" + last, "gain.txt": "7"}
     assert printed in with_files(tmp_path, "from mine import fn", files, ["mine.py"])[1]
+
+
+@pytest.mark.xfail(reason="a digest cannot tell whether the import called the lambda")
+def test_a_cut_may_change_though_a_lambda_beside_a_setting_reads_it(tmp_path):
+    module = "import numpy as np\nPT = 20\nCFG = {'errors': 'ignore', 'cut': lambda pt: pt > PT}\n"
+    module += "np.seterr(all=CFG['errors'])\ndef fn(): return np.abs(PT)"
+    assert both(tmp_path, module, "import mine\nmine.PT = 30\nfn = mine.fn") == ("30\n", "30\n")
+
+
+@pytest.mark.parametrize(
+    "setting",
+    ["seterr('raise')", pytest.param("setbufsize(16)", marks=pytest.mark.xfail(reason="this setting is not read"))],
+)
+@pytest.mark.parametrize(
+    "module",
+    [
+        "def set_up():\n    if not vars(set_up): set_up.done = True; np.%s\ndef fn(): return set_up(), state()",
+        "other = np\n" + STOPS + "other.%s\nfn = state",
+    ],
+    ids=["a flag in an attribute", "another name after a stop"],
+)
+def test_a_setting_that_the_sources_do_not_show_is_not_skipped(tmp_path, module, setting):
+    head = "import numpy as np\ndef state(): return np.geterr(), np.getbufsize()\n"
+    expected, got = with_files(tmp_path, TRIED, {"mine.py": head + module % setting, "gain.txt": "7"}, ["mine.py"])
+    assert got == expected or "RuntimeError" in got

@@ -1,0 +1,9 @@
+# 2169: a lack far above a sent module passes in silence
+
+**Found by** an independent model tester of `tess.map`.
+
+**How it showed.** 2,000 for 6,000, with a file two folders above `__file__`, or a pattern one above.
+
+**Cause.** Above the job's folder, only a path through a missing neighbour is taken for one beside the caller's module.
+
+**Still open.** Other paths there are the machine's own too. No fix was tried. `test_a_lack_far_above_a_sent_module_is_noticed` is expected to fail.
