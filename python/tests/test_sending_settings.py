@@ -279,3 +279,13 @@ def test_a_setting_that_the_sources_do_not_show_is_not_skipped(tmp_path, module,
     head = "import numpy as np\ndef state(): return np.geterr(), np.getbufsize()\n"
     expected, got = with_files(tmp_path, TRIED, {"mine.py": head + module % setting, "gain.txt": "7"}, ["mine.py"])
     assert got == expected or "RuntimeError" in got
+
+
+@pytest.mark.parametrize(
+    ("step", "printed"),
+    [("np.multiply(W, 2, out=W)", "says that a package has been set up"), ("np.setbufsize(SIZE)", "[1.]\n")],
+)
+def test_a_step_that_may_change_a_sent_value_is_not_done_twice(tmp_path, step, printed):
+    module = "import numpy as np\nDONE, W, SIZE = False, np.ones(1), 16\ndef fn():\n    global DONE\n    if not DONE:\n"
+    module += f"        np.seterr(divide='ignore')\n        {step}\n        DONE = True\n    return W"
+    assert printed in both(tmp_path, module, TRIED)[1]

@@ -13,6 +13,7 @@ _ROOT = {"ROOT", "cppyy"}
 _PER_PROCESS = {"atexit", "builtins", "logging", "os", "random", "sys", "warnings"}
 # Nor do the settings with these in their names change what is computed.
 _IDLE_SETTINGS = "random|thread|implicitmt|setbatch|errorignorelevel|printoptions"
+_SETTERS = r"(set|load|compile).*|add.*path|statoverflows|adddirectory|include|print"
 _PATH_WORDS = {"", "__file__", "os", "path", "join", "dirname", "abspath", "pathlib", "Path", "parent", "resolve"}
 _BLOCKS = (ast.stmt, ast.ExceptHandler, ast.match_case)
 _FUNCTIONS = (ast.FunctionDef, ast.AsyncFunctionDef)
@@ -183,6 +184,12 @@ def _only_sets_up(statement: ast.stmt, flags: set[str], packages: set[str]) -> b
             return name in flags
         case ast.Expr(value=ast.Call(func=ast.Attribute(value=ast.Name(), attr="debug" | "info" | "warning"))):
             return True
+        case ast.Expr(value=ast.Call() as call):  # it may change what it is given, as np.multiply(w, 2, out=w) does
+            given = {n.id for a in (*call.args, *call.keywords) for n in ast.walk(a) if isinstance(n, ast.Name)}
+            word = ast.unparse(call.func).rpartition(".")[2]
+            is_known = word in _COMPILERS or re.fullmatch(_SETTERS, word.lower()) or _words(call.func) & flags
+            if given - flags - packages and not is_known:
+                return False
     roots = {name.id for name in _changed(statement)}
     return bool(roots) and roots <= {*flags, *packages, *_COMPILERS, "print"}
 
