@@ -233,13 +233,13 @@ func (a *Attempt) checkFiles(work time.Duration) error {
 	return cmp.Or(err, intact(a.shown...), a.inputs.check())
 }
 
-// rereadLater returns a function that fails if the bytes of the attempt's software or image have changed by now.
+// rereadLater returns a function that fails if the bytes of the attempt's software, image or inputs have changed by now.
 // They stay on the machine until it has been called, which it must be once.
 func (a *Attempt) rereadLater() func() error {
-	held, bundle, now := holdAgain(a.held), a.bundle, time.Now()
+	held, bundle, inputs, now := holdAgain(a.held), a.bundle, a.inputs.rereadLater(), time.Now()
 	return func() error {
 		defer release(held)
-		return checkItems(held, bundle, func(g *guard) error { return g.readSince(now) })
+		return cmp.Or(inputs(), checkItems(held, bundle, func(g *guard) error { return g.readSince(now) }))
 	}
 }
 

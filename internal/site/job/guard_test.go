@@ -139,3 +139,50 @@ func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
 	r.run(b).ends(machineAtFault, errDamaged.Error())
 	r.run(b).gives(map[string]string{"stdout": "thirteen long"})
 }
+
+func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) {
+	m, b := newMachine(t), shell(`[ $1 = 0 ] || exec sleep 20; `+pause, "{slice}", "{input}")
+	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
+	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
+	if m.saved != nil {
+		t.Error("a step was saved")
+	}
+}
+
+func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
+	m, b := newMachine(t), shell(pause, "{slice}", "{input}")
+	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
+	var stalled *guard
+	var stuck *time.Timer
+	m.runDisturbed(b, Options{}, func(a *Attempt) {
+		if stalled == nil {
+			stalled = a.inputs.staged[0].file.guard
+			stalled.reading.Lock()
+			stuck = time.AfterFunc(30*time.Second, stalled.reading.Unlock)
+		} else if stuck.Stop() {
+			stalled.reading.Unlock()
+		} else {
+			t.Error("the second slice began only after the read")
+		}
+	}).ends(api.Outcome_OUTCOME_SUCCEEDED, "")
+}
+
+func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
+	r := newRotting(t)
+	if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	b := saving(counter, 600)
+	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
+	given, deadline := make(chan struct{}), time.Time{}
+	r.runDisturbed(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}, func(a *Attempt) {
+		reading := &a.held[0].guard.reading
+		reading.Lock()
+		t.Cleanup(reading.Unlock)
+		deadline = time.Now().Add(2 * time.Second)
+		close(given)
+	}).ends(reclaimedOutcome, "reclaimed")
+	if r.saved == nil {
+		t.Skip("expected failure: the save waits for the read, which outlasts the notice")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"time"
 
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
@@ -33,6 +34,7 @@ type inputs struct {
 	staged   []staged
 	needed   int      // inputs below it are gone
 	ordered  int      // and those below this have been sent to orders
+	again    bool     // the next step reads the same ones as this, so they stay, and may be read again while it runs
 	orders   chan int // has room for all
 	cancel   context.CancelFunc
 	fetching sync.WaitGroup
@@ -144,14 +146,40 @@ func (in *inputs) stamps(step int) (stamps []stamp) {
 
 // check fails if a file that is in the sandbox has changed on this machine.
 func (in *inputs) check() error {
+	files, now := in.shown(), time.Now()
+	err := checkShared(files, func(g *guard) error { return g.check(0) })
+	if err != nil || in.again { // see rereadLater
+		return err
+	}
+	return checkShared(files, func(g *guard) error { return g.readSince(now) })
+}
+
+// rereadLater is the attempt's, for the files whose bytes check leaves unread. There need be no inputs.
+func (in *inputs) rereadLater() func() error {
+	if !in.stay() {
+		return func() error { return nil }
+	}
+	home, files, now := in.a.runner.files, in.shown(), time.Now()
+	home.holdAgain(files)
+	return func() error {
+		err := checkShared(files, func(g *guard) error { return g.readSince(now) })
+		for _, f := range files {
+			home.release(f)
+		}
+		return err
+	}
+}
+
+func (in *inputs) stay() bool { return in != nil && in.again }
+
+// shown returns the files that are in the sandbox.
+func (in *inputs) shown() (files []*sharedFile) {
 	for i := in.needed; i < in.ordered; i++ {
 		if s := &in.staged[i]; s.stamp.path != "" {
-			if err := s.file.check(); err != nil {
-				return err
-			}
+			files = append(files, s.file)
 		}
 	}
-	return nil
+	return files
 }
 
 // await returns when a step's inputs are there. Steps only go forward.
@@ -161,6 +189,11 @@ func (in *inputs) await(ctx context.Context, step int) error {
 	}
 	from, to := in.a.plan.inputs(step)
 	in.order(to)
+	in.again = false
+	if end, _ := in.a.span.limit(); step+1 < end {
+		next, _ := in.a.plan.inputs(step + 1)
+		in.again = next == from
+	}
 	for ; in.needed < from; in.needed++ {
 		<-in.staged[in.needed].done
 		in.release(in.needed)

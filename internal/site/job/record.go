@@ -63,16 +63,17 @@ func (a *Attempt) signalSpoils(spared bool) func() bool {
 }
 
 // A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too,
-// and its software has been read again. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
+// and its software, and the inputs that stay, have been read again. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
 type probation struct {
 	over chan struct{}
-	long bool // it may be, since there is software to read
+	long bool // it may be, since there are files to read
 	err  error
 }
 
 // startProbation follows a run's end or a live save. It takes in those before.
 func (a *Attempt) startProbation(spared bool) {
-	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{}), long: a.b.GetImage() != nil || a.b.GetSoftware() != nil}
+	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || a.inputs.stay()
+	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{}), long: long}
 	a.probation = p
 	reread := a.rereadLater()
 	time.AfterFunc(sandbox.SignalSkew, func() {

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"hash/crc32"
@@ -122,14 +121,26 @@ func (f *sharedFile) spoilt() bool {
 	return f.arrived() && (f.err != nil || f.damaged.Load() || intact(f.stamp) != nil)
 }
 
-// check fails if the file, which has arrived, is no longer what did. The next job then fetches it anew.
-func (f *sharedFile) check() error {
-	now := time.Now()
-	err := cmp.Or(f.guard.check(0), f.guard.readSince(now))
-	if errors.Is(err, errDamaged) {
-		f.damaged.Store(true)
+// checkShared fails if one of some files, which have arrived, is no longer what did. The next job then fetches it anew.
+func checkShared(files []*sharedFile, check func(*guard) error) error {
+	for _, f := range files {
+		if err := check(f.guard); err != nil {
+			if errors.Is(err, errDamaged) {
+				f.damaged.Store(true)
+			}
+			return err
+		}
 	}
-	return err
+	return nil
+}
+
+// holdAgain is for files that the caller holds, to be released once more.
+func (s *sharedFiles) holdAgain(files []*sharedFile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range files {
+		f.users++
+	}
 }
 
 // link makes the file, which has arrived, appear at path.
