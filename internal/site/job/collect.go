@@ -60,7 +60,7 @@ func (a *Attempt) collectAll() ([]file, error) {
 			return false, blame("the files %q and %q would both be kept as %s: rename one", min(at, other), max(at, other), name)
 		}
 		sources[name] = at
-		return false, g.add(name, at, 0)
+		return false, g.add(name, at, way{real: at})
 	})
 	if errors.Is(err, fs.ErrPermission) {
 		err = blame("the program left a folder that cannot be read: %v", err)
@@ -87,7 +87,7 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 			return nil, blame("cannot look for %s: %v", pattern, err)
 		}
 		g.matched, g.entered = 0, map[string]bool{}
-		for _, name := range names {
+		for _, name := range slices.Sorted(slices.Values(names)) {
 			if err := g.addFound(name, name == path.Clean(pattern)); err != nil {
 				return nil, err
 			}
@@ -103,7 +103,8 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 		}
 	}
 	for _, f := range g.behind {
-		if f.named || !g.taken[f.at] {
+		if f.spelt || !g.taken[f.real] {
+			g.taken[f.real] = true
 			if err := g.keep(f.name, f.at, f.info, false); err != nil {
 				return nil, err
 			}
@@ -136,35 +137,34 @@ func (g *gathering) close() {
 
 // addFound takes what the program knows by a name, whose folder may be reached through links.
 func (g *gathering) addFound(name string, spelt bool) error {
-	var sent, made bool
+	var linked, made bool
 	dir, err := g.resolve(name, path.Dir(name), func(at string, info fs.FileInfo) {
 		if at, _ = g.view.InWork(at); info.Mode()&fs.ModeSymlink != 0 {
-			sent, made = true, made || !g.sent.untouched(at, info)
+			linked, made = true, made || !g.sent.untouched(at, info)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	before := len(g.behind)
-	g.through = sent && !made
-	err = g.add(name, path.Join(dir, path.Base(name)), 0)
-	if len(g.behind) > before && g.behind[before].name == name {
-		g.behind[before].named = spelt
+	at := path.Join(dir, path.Base(name))
+	w := way{real: name, made: made, through: linked && !made, spelt: spelt}
+	if w.through {
+		w.real = at
 	}
-	return err
+	return g.add(name, at, w)
 }
 
-// resolve returns the way to a folder, with no link in it, that is needed for a name.
-func (g *gathering) resolve(name, folder string, passed func(string, fs.FileInfo)) (string, error) {
-	folder, _, err := g.view.Resolve(folder, passed)
+// resolve returns the same path with no link in it. An error is told of name.
+func (g *gathering) resolve(name, at string, passed func(string, fs.FileInfo)) (string, error) {
+	at, _, err := g.view.Resolve(at, passed)
 	if err != nil {
 		return "", g.unreadable(name, err)
 	}
-	folder, inWork := g.view.InWork(folder)
+	at, inWork := g.view.InWork(at)
 	if !inWork {
 		return "", errOutside(name)
 	}
-	return folder, nil
+	return at, nil
 }
 
 type gathering struct {
@@ -179,17 +179,26 @@ type gathering struct {
 	checkSize func(int64) error
 
 	// What a program wrote behind a sent link to a folder is an output, unless it is one under another name.
-	through bool // such a link lies on the way to what is being added
-	aside   bool // no pattern went through it, so what could not be an output is passed over
 	behind  []foundFile
 	entered map[string]bool // the folders that such links have led this pattern to
-	taken   map[string]bool // the paths of the files that are kept
+	taken   map[string]bool // the real names of the files that are kept
+}
+
+// A way is how a name was reached.
+type way struct {
+	real    string // the name, with each sent link to a folder replaced by that folder
+	links   int    // that were followed since the last of those
+	through bool   // it passed one of those
+	made    bool   // it passed a link that the program made
+	inner   bool   // it lies in a folder that a pattern matched
+	aside   bool   // so does one of those links, behind which what could not be an output is passed over
+	spelt   bool   // an output has that very name
 }
 
 type foundFile struct {
 	name, at string
 	info     fs.FileInfo
-	named    bool // by an output with no wildcard
+	way
 }
 
 func (g *gathering) sorted() []file {
@@ -197,76 +206,89 @@ func (g *gathering) sorted() []file {
 }
 
 // add takes what is at the path `at` under the given name.
-func (g *gathering) add(name, at string, links int) error {
-	const mostLinks = 8
+func (g *gathering) add(name, at string, w way) error {
 	if err := checkPath(name); err != nil {
 		return err
 	}
-	if g.linked += min(links, 1); g.linked > 2*parcel.MaxFiles {
+	if g.linked += min(w.links, 1); g.linked > 2*parcel.MaxFiles {
 		return blame("symbolic links such as %.100s lead to more than %d names", name, 2*parcel.MaxFiles)
 	}
 	info, err := g.work.Lstat(at)
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name) || g.through && links == 0):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (!w.made || g.sent.has(name)):
 		return nil
-	case g.aside && (info.Name() == "__pycache__" || info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0):
+	case w.through && w.inner && info.Name() == "__pycache__", w.aside && info.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0:
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
-		if links == mostLinks {
-			return blame("%s is a symbolic link that leads round in a loop", name)
-		}
-		target, err := g.follow(at)
-		if err != nil {
-			return g.unreadable(name, err)
-		}
-		if now, err := g.work.Stat(target); (g.aside || g.sent.untouched(name, info) || g.through && g.sent.untouched(at, info)) && (err != nil || now.IsDir()) {
-			return g.addBehind(name, at)
-		}
-		if g.through && g.sent.untouched(at, info) { // it gives only what was written, as the link before it does
-			return g.add(name, target, links)
-		}
-		return g.add(name, target, links+1)
+		return g.addLink(name, at, info, w)
 	case info.IsDir():
-		if !fs.ValidPath(at) { // as a link spelt it
-			if at, err = g.resolve(name, at, nil); err != nil {
-				return err
-			}
-		}
-		entries, err := fs.ReadDir(g.work.FS(), at)
-		if err != nil {
-			return g.unreadable(name, err)
-		}
-		if len(entries) == 0 && !g.sent.has(name) && !g.through {
-			g.matched++
-		}
-		for _, entry := range entries {
-			if err := g.add(path.Join(name, entry.Name()), path.Join(at, entry.Name()), links); err != nil {
-				return err
-			}
-		}
-		return nil
+		return g.addFolder(name, at, w)
 	}
 	g.matched++
-	if g.through {
-		g.behind = append(g.behind, foundFile{name: name, at: at, info: info})
+	if w.through {
+		g.behind = append(g.behind, foundFile{name, at, info, w})
 		return nil
 	}
-	return g.keep(name, at, info, links == 0)
+	g.taken[w.real] = true
+	return g.keep(name, at, info, w.links == 0)
+}
+
+func (g *gathering) addFolder(name, at string, w way) error {
+	entries, err := fs.ReadDir(g.work.FS(), at)
+	if err != nil {
+		return g.unreadable(name, err)
+	}
+	if len(entries) == 0 && !g.sent.has(w.real) {
+		g.matched++
+	}
+	w.inner, w.spelt = true, false
+	for _, entry := range entries {
+		below := w
+		below.real = path.Join(w.real, entry.Name())
+		if err := g.add(path.Join(name, entry.Name()), path.Join(at, entry.Name()), below); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *gathering) addLink(name, at string, info fs.FileInfo, w way) error {
+	const mostLinks = 8
+	if w.links == mostLinks {
+		return blame("%s is a symbolic link that leads round in a loop", name)
+	}
+	target, err := g.follow(at)
+	if err != nil {
+		return g.unreadable(name, err)
+	}
+	sent := g.sent.untouched(name, info) || !w.made && g.sent.untouched(at, info)
+	now, err := g.work.Stat(target)
+	switch {
+	case sent && (err != nil || now.IsDir()):
+		return g.addBehind(name, at, w)
+	case w.aside && err != nil && !machineFault(err):
+		return nil
+	case err == nil: // what was sent is known by the way that has no link
+		if target, err = g.resolve(name, target, nil); err != nil {
+			return err
+		}
+	}
+	w.links, w.made = w.links+1, w.made || !sent
+	return g.add(name, target, w)
 }
 
 // addBehind notes what the program wrote in the folder that a sent link leads to, unless that is outside or the link a loop.
-func (g *gathering) addBehind(name, link string) error {
+func (g *gathering) addBehind(name, link string, w way) error {
 	folder, err := g.resolve(name, link, nil)
 	if _, blamed := errors.AsType[*failure](err); blamed || folder == "." || strings.HasPrefix(link, folder+"/") || g.entered[folder] {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	defer func(through, aside bool) { g.through, g.aside = through, aside }(g.through, g.aside)
-	g.entered[folder], g.through, g.aside = true, true, true
-	return g.add(name, folder, 0)
+	g.entered[folder] = true
+	return g.add(name, folder, way{real: folder, through: true, aside: w.inner})
 }
 
 func errTooManyFiles() error {
@@ -293,7 +315,6 @@ func (g *gathering) keep(name, at string, info fs.FileInfo, link bool) error {
 		return g.unreadable(name, err)
 	}
 	defer f.Close()
-	g.taken[at] = true
 	g.found[name], err = g.spool.keep(name, f, info, link)
 	return err
 }

@@ -77,7 +77,7 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 	w := tar.NewWriter(&sent)
 	must(t, w.WriteHeader(&tar.Header{Name: "ana/plots/old.txt", Mode: 0o644}))
 	must(t, w.WriteHeader(&tar.Header{Name: "ana/run/card", Mode: 0o644}))
-	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"plots/alias", "old.txt"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
+	for _, link := range [][2]string{{"run/plots", "../plots"}, {"plots/back", "../run"}, {"plots/alias", "old.txt"}, {"run/ref", "../plots/old.txt"}, {"cr/plots", "../plots"}, {"run/self", "."}, {"run/lib", "/usr/lib"}, {"run/none", "nowhere"}} {
 		must(t, w.WriteHeader(&tar.Header{Name: "ana/" + link[0], Typeflag: tar.TypeSymlink, Linkname: link[1]}))
 	}
 	must(t, w.Close())
@@ -89,19 +89,23 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 	const tidy = "; rm -r plots/__pycache__ plots/pipe plots/out"
 	for _, c := range []struct{ patterns, then, kept string }{
 		{"ana/run", "", "ana/run/plots/m.txt"},
-		{"ana/run ana/run/plots", "", "ana/run/plots/m.txt"},
+		{"ana/run ana/run/plots", tidy, "ana/run/plots/m.txt"},
+		{"ana/run/log ana/run/plots/*.txt", "; ln -s m.txt plots/best.txt", "ana/run/plots/best.txt ana/run/plots/m.txt"},
+		{"ana/run/log ana/run/plots/*.txt ana/run/plots/none", "; mkdir plots/none", "ana/run/plots/m.txt"},
+		{"ana/run/log ana/{run,cr}/plots/*.txt", "", "ana/cr/plots/m.txt"},
 		{"ana", tidy, "ana/plots/m.txt"},
 		{"ana/run/log ana/run/plots/*.txt", "", "ana/run/plots/m.txt"},
 		{"ana/run/log ana/**/*.txt", "", "ana/plots/m.txt"},
 		{"ana/run/log ana/plots/m.txt ana/run/plots/m.txt", "", "ana/plots/m.txt ana/run/plots/m.txt"},
 	} {
-		want := map[string]string{"ana/run/log": "ok\n"}
+		want := map[string]string{"ana/run/log": "ok\n", "stdout": "", "stderr": ""}
 		for name := range strings.FieldsSeq(c.kept) {
 			want[name] = "91\n"
 		}
 		run("echo ok >log; echo 91 >plots/m.txt"+c.then, c.patterns).gives(want)
 	}
 	run("ln -s old.txt plots/best", "ana/run").gives(map[string]string{"ana/run/plots/best": ""})
+	run("rm plots/pipe; echo 91 >plots/m.txt", "ana/run/plots").ends(failed, "out of the job's directory")
 	run("", "ana/run").ends(failed, "wrote no output")
 	run("", "ana/run/plots/old.txt").ends(failed, "wrote no output")
 }
