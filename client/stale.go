@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/condor"
 )
@@ -42,29 +43,76 @@ func (r *resending) checkFolders() error {
 	return nil
 }
 
-// checkLinkedFolders refuses a new link to one of the task's folders that stays, if the local one is no longer the same.
+// checkLinkedFolders refuses a new link to one of the task's folders that stays, if the jobs would not find there what is here.
 func (r *resending) checkLinkedFolders(incoming *tree) error {
+	both := overlay{r.entries, incoming}
 	for _, link := range incoming.sorted() {
-		name, local := path.Join(path.Dir(link.Path()), string(link.GetTarget())), physical(link.Local)
-		if link.GetTarget() == nil || path.IsAbs(string(link.GetTarget())) || !r.isFolder(name) || incoming.covers(name) || local == "" {
+		if link.GetTarget() == nil {
 			continue
 		}
-		now := &tree{limits: sendLimits(), links: keepAllLinks}
-		changed := now.addAll([]File{{Path: local, Name: name}}) != nil
-		for other, e := range now.entries {
-			changed = changed || !incoming.covers(other) && (!r.has(other) || e.IsFile() && !r.isAsSent(other, e.size, e.ModifiedNs))
-		}
-		for other := range r.entries {
-			if below, inside := strings.CutPrefix(other, name+"/"); inside && !changed && !incoming.covers(other) {
-				_, err := os.Lstat(filepath.Join(local, below))
-				changed = err != nil
-			}
-		}
-		if changed {
-			return fmt.Errorf("%s is a link to the task's %s, which has changed too: add --send-as %[2]s=%s", link.Local, name, local)
+		name, end := both.resolve(link.Path())
+		if end.GetKind() == filetree.Entry_KIND_FOLDER && !incoming.covers(name) && !r.isAsHere(both, link.Path(), link.Local, map[string]bool{}) {
+			return fmt.Errorf("%s is a link to the task's %s, which has changed too: add --send-as %[2]s=%s", link.Local, name, physical(link.Local))
 		}
 	}
 	return nil
+}
+
+// isAsHere reports whether a job finds under a name what a local path leads to.
+func (r *resending) isAsHere(both overlay, name, local string, seen map[string]bool) bool {
+	name, e := both.resolve(name)
+	info, err := os.Stat(local)
+	switch {
+	case err != nil || path.IsAbs(name) || seen[name]: // only the grid's machines can tell, or it is being compared
+		return true
+	case e == nil || info.IsDir() != (e.GetKind() == filetree.Entry_KIND_FOLDER):
+		return false
+	case !info.IsDir():
+		return both.incoming.has(name) || r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
+	}
+	seen[name] = true
+	for other := range r.entries {
+		if path.Dir(other) == name && !both.incoming.covers(other) {
+			if _, err := os.Lstat(localpath.From(local, path.Base(other))); err != nil {
+				return false
+			}
+		}
+	}
+	children, err := os.ReadDir(local)
+	return err == nil && !slices.ContainsFunc(children, func(child os.DirEntry) bool {
+		return child.Name() != "__pycache__" && !r.isAsHere(both, path.Join(name, child.Name()), localpath.From(local, child.Name()), seen)
+	})
+}
+
+// An overlay is the files that a job would get.
+type overlay struct {
+	earlier  map[string]*filetree.Entry
+	incoming *tree
+}
+
+func (o overlay) at(name string) *filetree.Entry {
+	if o.incoming.covers(name) {
+		return o.incoming.entries[name].Entry
+	}
+	return o.earlier[name]
+}
+
+// resolve follows the links in a name. It returns no entry if there is none, and an absolute name for one that leads out.
+func (o overlay) resolve(name string) (at string, _ *filetree.Entry) {
+	for hops := 0; name != "" && hops < 40; {
+		var first string
+		first, name, _ = strings.Cut(name, "/")
+		next := path.Join(at, first)
+		switch target := string(o.at(next).GetTarget()); {
+		case target == "":
+			at = next
+		case path.IsAbs(target):
+			return target, nil
+		default:
+			name, hops = target+"/"+name, hops+1
+		}
+	}
+	return at, o.at(at)
 }
 
 // checkCopies refuses a new file or folder if the task may have been sent one of its changed files under another name too,

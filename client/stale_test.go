@@ -136,7 +136,7 @@ func TestAResendingKeepsLinksAndCopiesAsTheJobsHadThem(t *testing.T) {
 		{sent: "gen/p/seed=1 gen/p/run", send: "gen/p"},
 		{sent: "gen/q/run", send: "gen/p"},
 		{area: here, sent: here + "gen/p/seed=1", send: "."},
-		{area: here, sent: here + "gen/seed=1 " + here + "gen/p/run", wasLink: "../seed", send: ".", want: "../seed"},
+		{area: here, sent: here + "gen/seed=1 " + here + "gen/p/run", send: "."},
 	} {
 		t.Chdir(t.TempDir())
 		writeLocal(t, "gen/p/run", "gen/seed")
@@ -183,14 +183,15 @@ func TestAResendingForASubmitFileLeavesNoInputStaleOrMissing(t *testing.T) {
 func TestAWaitingMergeKeepsTheLinksAtTheTopOfAResentFolder(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeLocal(t, "run", "")
-	if err := errors.Join(os.Symlink("/cvmfs/none.example", "calib"), os.Symlink("run", "moved")); err != nil {
+	if err := errors.Join(os.Symlink("/cvmfs/none.example", "calib"), os.Symlink("run", "moved"), os.Symlink("run", "new")); err != nil {
 		t.Fatal(err)
 	}
 	r := &resending{sentFiles: sentOf(t, "run"), files: []File{{Path: ".", Name: "."}}}
 	merge := sentOf(t, "run moved") // an earlier retry has left it a copy
 	merge.entries["calib"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("/cvmfs/none.example")}
+	merge.entries["new"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("old")}
 	r.entries["calib"], r.entries["moved"] = merge.entries["calib"], &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("run")}
-	if files, err := r.spread(merge); err != nil || len(files) != 2 || files[0].Name != "moved" || files[1].Name != "run" {
+	if files, err := r.spread(merge); err != nil || len(files) != 3 || files[0].Name != "moved" || files[1].Name != "new" || files[2].Name != "run" {
 		t.Errorf("got %v, %v", files, err)
 	}
 }
@@ -201,6 +202,7 @@ func TestAResentLinkLeavesNoFolderStale(t *testing.T) {
 		refused                     bool
 	}{
 		{sent: "ana/cfg/cuts=1", asSent: "ana/cfg/cuts", send: "ana/sr"},
+		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/__pycache__/x", asSent: "ana/cfg/cuts", send: "ana/sr"},
 		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts", send: "ana/sr", refused: true},
 		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/cuts", send: "ana/sr ana/sr/cfg/cuts", refused: true},
 		{sent: "ana/cfg/cuts=1", changed: "ana/cfg/new", asSent: "ana/cfg/cuts", send: "ana/sr", refused: true},
@@ -220,6 +222,24 @@ func TestAResentLinkLeavesNoFolderStale(t *testing.T) {
 		}
 		if _, err := r.gather(""); (err != nil) != c.refused || err != nil && !strings.Contains(err.Error(), "--send-as ana/cfg=") {
 			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestAResentLinkLeavesNothingStaleBehindAnother(t *testing.T) {
+	for changed, refused := range map[string]bool{"ana/other": false, "ana/common/cuts": true} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, "ana/sr/run ana/v2/x", "ana/common/cuts")
+		writeLocal(t, changed, "")
+		r := &resending{sentFiles: sentOf(t, "ana/sr/run ana/common/cuts=1 ana/v2/x"), files: []File{{Path: "ana/sr", Name: "ana/sr"}, {Path: "ana/v2/x", Name: "ana/v2/x"}}}
+		for name, target := range map[string]string{"ana/sr/cfg": "../cfg", "ana/cfg": "v2", "ana/v2/cuts": "../common/cuts"} {
+			r.entries[name] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte(target)}
+			if err := os.Symlink(target, name); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := r.gather(""); (err != nil) != refused {
+			t.Errorf("after a change to %s: got %v", changed, err)
 		}
 	}
 }

@@ -166,7 +166,7 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	for i := 0; i < len(children) && err == nil; i++ {
 		childLocal, childName := localpath.From(local, children[i].Name()), path.Join(name, children[i].Name())
 		old := t.entries[childName]
-		if slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) && !isInput(name) {
+		if slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) {
 			continue
 		}
 		if target := t.keptLink(childLocal, name, children[i]); target != "" {
@@ -198,11 +198,10 @@ func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
 	target, _ := os.Readlink(local)
 	_, err := os.Stat(local)
 	was := t.earlier[path.Join(folder, e.Name())]
-	apart := t.earlier != nil && isInput(folder) && was.GetTarget() == nil
 	switch {
 	case t.links == keepAllLinks || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/"):
 		return target
-	case apart && (was != nil || !filepath.IsLocal(target)):
+	case isInput(folder) && (was != nil && was.GetTarget() == nil || !filepath.IsLocal(target)):
 		return ""
 	case filepath.IsLocal(target):
 		return target

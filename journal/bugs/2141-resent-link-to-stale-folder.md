@@ -10,4 +10,4 @@
 
 **Test.** `client.TestAResentLinkLeavesNoFolderStale`.
 
-**Cost.** Any change there counts, also a new `__pycache__`. The refusal says what to add.
+**Cost.** Any change there counts. The refusal says what to add.
