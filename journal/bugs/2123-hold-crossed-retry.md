@@ -10,4 +10,4 @@
 
 **Test.** `userapi.TestAHoldWaitsForARetryThatIsBeingPlanned`.
 
-**Cost.** They wait for a retry or a merge of that task that is being submitted, or of one in 256 others.
+**Cost.** They wait for a retry or a merge of that task that is being submitted.

@@ -9,29 +9,12 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/semaphore"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
-
-// taskLocks keeps two requests on a task from crossing where the log cannot judge between them. The removal of
-// its outputs and the making of a dataset of them, for one, are commands of different machines.
-type taskLocks [256]*semaphore.Weighted
-
-func newTaskLocks() (locks taskLocks) {
-	for i := range locks {
-		locks[i] = semaphore.NewWeighted(1)
-	}
-	return locks
-}
-
-func (locks *taskLocks) lock(ctx context.Context, task uint64) (unlock func(), err error) {
-	l := locks[task%uint64(len(locks))]
-	return func() { l.Release(1) }, l.Acquire(ctx, 1)
-}
 
 // checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced.
 // It then says which datasets that spoils.

@@ -78,7 +78,7 @@ func New(cfg Config) *Service {
 		Config:    cfg,
 		origins:   dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
 		stores:    storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(), retries: newTaskLocks(),
+		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(),
 	}
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
