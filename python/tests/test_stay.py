@@ -86,13 +86,15 @@ def test_no_step_follows_a_failure_or_what_cannot_be_undone(tmp_path, ending, co
     assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
 
 
-def staying(folder, script, inside="work", **options):
+def staying(folder, script, inside="work", temporary="none", **options):
     """Start a script under tess.stay with named pipes, beside a file that the command has set up."""
     for name in ("work/run", "tmp", "in/steps"):  # and no TMPDIR, as after some set-up scripts
         (folder / name).mkdir(parents=True)
     (folder / inside / "script.py").write_text(script)
     (folder / "work/card").write_text("25")
-    env = {**os.environ, "TMPDIR": f"{folder}/none", "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
+    env = {**os.environ, "TMPDIR": str(folder / (temporary or "")), "HOME": f"{folder}/tmp", "OUT": f"{folder}/out"}
+    if temporary is None:
+        del env["TMPDIR"]
     for name in ("TESS_ASK", "TESS_STEP"):
         env[name] = f"{folder}/in/steps/{name}"
         os.mkfifo(env[name])
@@ -125,13 +127,29 @@ MAPPED = "import mmap\nfile = open('../card', 'r+b')\nmmap.mmap(file.fileno(), 0
 )
 def test_no_step_follows_one_that_changed_a_file_above_its_folder_on_tmpfs(script, fit):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        program, asks, steps = staying(Path(folder), script, inside="work/run")
-        with asks, steps:
-            asks.readline()
-            steps.write(b"0 0 0 0 \n")
-            assert bool(asks.readline()) == fit
-        program.kill()
-        program.wait()
+        assert serves_a_second_step(Path(folder), script, inside="work/run") == fit
+
+
+def serves_a_second_step(folder, script, **options):
+    program, asks, steps = staying(folder, script, **options)
+    with asks, steps:
+        asks.readline()
+        steps.write(b"0 0 0 0 \n")
+        asked = bool(asks.readline())
+    program.kill()
+    program.wait()
+    return asked
+
+
+def test_a_step_runs_with_no_tmpdir_at_all(tmp_path):
+    assert serves_a_second_step(tmp_path, "", temporary=None)
+
+
+def test_no_step_follows_a_mapped_write_in_any_watched_folder(tmp_path):
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        Path(folder, "card").write_text("25")
+        assert not serves_a_second_step(tmp_path, MAPPED.replace("..", folder), temporary=folder)
+        assert Path(folder, "card").read_text() == "35"
 
 
 @pytest.mark.parametrize(("piped", "served"), [(False, 3), (True, 1)])

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -17,7 +18,7 @@ func checkEntries(spec *api.TaskSpec) error {
 		if tree != "" {
 			placeholders = append(placeholders, "{first}", "{last}")
 		}
-		if err := cmdline.CheckStaying(p.GetCommand(), placeholders); err != nil {
+		if err := cmdline.CheckStaying(p.GetCommand(), placeholders, slices.Collect(maps.Keys(p.GetEnv()))); err != nil {
 			return invalid("with --stay-up, %s: move that into the program, or leave --stay-up out", err)
 		}
 	}

@@ -26,6 +26,10 @@ func TestACommandThatCannotStayUpIsRefused(t *testing.T) {
 		"sh -c S={slice}; cat >card <<E\n$S\nE\n./loop":                                       "not in a redirection",
 		"sh -c export S=0; S={slice}; ./loop":                                                 "not in a variable",
 		"sh -c if true; then S={slice}; else S=7; fi; export S; ./loop":                       "not in a variable",
+		"sh -c S={slice}; ./loop $((S + 1))":                                                  "not in what the shell works out",
+		"sh -c set -ea; S={slice}; ./loop":                                                    "not in a variable",
+		"sh -c set -e; S={slice}; ./loop $S":                                                  "",
+		"sh -c GIVEN={slice}; ./loop":                                                         "not in a variable",
 		"sh -c S={slice}; export S; ./loop":                                                   "not in a variable",
 		"sh -c S={slice}; T=$S; export U=$T; ./loop":                                          "not in a variable",
 		"sh -c S={slice}; ./loop ${S%0}":                                                      "not in what the shell works out",
@@ -42,7 +46,7 @@ func TestACommandThatCannotStayUpIsRefused(t *testing.T) {
 			words = strings.SplitN(command, " ", 3)
 		}
 		for _, stays := range []bool{true, false} {
-			_, err := Freeze(&api.TaskSpec{Count: 1, Program: &api.Program{Command: words, Slices: 2, StayUp: stays}})
+			_, err := Freeze(&api.TaskSpec{Count: 1, Program: &api.Program{Command: words, Env: map[string]string{"GIVEN": "0"}, Slices: 2, StayUp: stays}})
 			if (err == nil) != (want == "" || !stays) || err != nil && !strings.Contains(err.Error(), want) {
 				t.Errorf("%s, staying up %t: got %v, want %q", command, stays, err, want)
 			}

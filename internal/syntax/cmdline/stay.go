@@ -3,16 +3,21 @@ package cmdline
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 )
 
+var exportsAll = regexp.MustCompile(`\bset\s+(-[a-z]*a|.*-o\s+allexport)`)
+
 // CheckStaying refuses a command that would do something else if its program stayed up. Such a program fills in
 // the placeholders of each step itself, in its own arguments, and ends a step without ending.
-func CheckStaying(words, placeholders []string) error {
+// exported names the variables that it starts with.
+func CheckStaying(words, placeholders, exported []string) error {
 	unfilled := func(text, where string) error {
 		for _, name := range placeholders {
 			if holds(text, name) {
@@ -37,12 +42,23 @@ func CheckStaying(words, placeholders []string) error {
 	}
 	held := variablesOf(script, file, placeholders)
 	spelt := func(node syntax.Node) string { return held.spelt(script, node) }
+	for _, name := range slices.Sorted(maps.Keys(held)) {
+		if slices.Contains(exported, name) || exportsAll.MatchString(script) {
+			return unfilled(held[name], "a variable")
+		}
+	}
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
 		case *syntax.CaseClause:
 			err = unfilled(spelt(node.Word), "a test")
 		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp, *syntax.CmdSubst:
-			err = unfilled(spelt(node), "what the shell works out")
+			text := spelt(node)
+			for inner := range syntax.Preorder(node) { // arithmetic needs no $
+				if word, ok := inner.(*syntax.Lit); ok {
+					text += " " + held[word.Value]
+				}
+			}
+			err = unfilled(text, "what the shell works out")
 		case *syntax.ParamExp:
 			if node.Exp != nil || node.Repl != nil || node.Slice != nil || node.Length {
 				err = unfilled(spelt(node), "what the shell works out")

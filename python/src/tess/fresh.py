@@ -44,8 +44,8 @@ def run_steps() -> None:
             importlib.import_module(name)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
     work = Path(os.environ["TESS_ASK"]).parents[2] / "work"  # the command may have left it
-    folders = list({work, Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])})
-    undated = not _dates_mapped_writes(work)
+    folders = list({work, Path.cwd(), Path.home(), Path(os.environ.get("TMPDIR") or work)})
+    undated = any(map(_hides_mapped_writes, folders))
     given, elsewhere = _files(folders), _temporary()
     hashes = _hashes(given) if undated else {}
     reads = stat.S_IFMT(os.fstat(0).st_mode)
@@ -105,14 +105,17 @@ def _files(folders: list[Path]) -> Files:
     return found
 
 
-def _dates_mapped_writes(folder: Path) -> bool:
-    """Tell whether a file's date shows a write to a mapped page that was read before. On tmpfs it does not."""
-    with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
-        file.write(b"0")
-        os.utime(file.fileno(), (0, 0))
-        with mmap.mmap(file.fileno(), 1) as mapped:
-            mapped[0] += 1
-        return os.fstat(file.fileno()).st_mtime != 0
+def _hides_mapped_writes(folder: Path) -> bool:
+    """Tell whether a file's date misses a write to a mapped page that was read before, as on tmpfs."""
+    try:
+        with tempfile.TemporaryFile(dir=folder, buffering=0) as file:
+            file.write(b"0")
+            os.utime(file.fileno(), (0, 0))
+            with mmap.mmap(file.fileno(), 1) as mapped:
+                mapped[0] += 1
+            return os.fstat(file.fileno()).st_mtime == 0
+    except OSError:
+        return folder.exists()  # a folder that takes no new file may hold one that can be written
 
 
 def _hashes(files: Files) -> dict[Path, bytes]:
