@@ -10,4 +10,4 @@
 
 **Test.** `TestAPilotFindsThoseBesideItThroughLinks`, `TestAPilotThatStartsOnADiskBesideIsHiddenFromTheNextJob`.
 
-**Cost.** If jobs see another disk beside `--dir`, a new sandbox takes 5 s while that disk hangs. See 2087.
+**Cost.** If jobs see another disk beside `--dir`, each gets a new sandbox, which takes 5 s while that disk hangs.

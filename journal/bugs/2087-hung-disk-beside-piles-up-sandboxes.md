@@ -1,13 +1,11 @@
-# Beside a hung disk each job took 5 s and left processes behind
+# Beside a hung disk each job takes 5 s and leaves processes behind
 
 **Found by** an independent model tester of the fixes.
 
-**How it showed.** A FUSE disk beside `--dir`, which no job used, hung. 5 of 20 empty jobs ended in 30 s, and the pilot of one slot had 13 processes.
+**How it shows.** A FUSE disk beside `--dir`, which no job used, hung. 5 of 20 empty jobs ended in 30 s, and the pilot of one slot had 13 processes.
 
-**Cause.** Since the fix of 1987, a sandbox that showed such a disk served one job, because a pilot might have started there meanwhile. Each new one waited for the disk, and could not end.
+**Cause.** Since the fix of 1987, a sandbox that shows such a disk serves one job, because a pilot may have started there meanwhile. Each new one waits for the disk, and cannot end.
 
-**Fix.** It is used again, once its supervisor has covered whatever is new. A place whose disk it is still waiting for needs no second look.
+**Tried.** A sandbox was used again, once its supervisor had covered whatever was new. That let a job read another pilot's files ([2202](2202-reused-sandbox-shows-pilot-beside.md)), and was undone.
 
-**Test.** `TestASandboxIsUsedAgainBesideAHungDiskAndHidesNewPilots`.
-
-**Cost.** None. A new sandbox, as for another user, still takes 5 s and leaves a process while the disk hangs (1982).
+**Open.** `known-issues/2087-hung-disk-beside-piles-up-sandboxes.py`.

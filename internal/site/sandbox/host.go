@@ -35,7 +35,7 @@ type Config struct {
 	// Crowd, if set, is a folder in which other pilots may work at any time, and Others lists their present folders, which stay unseen too.
 	Crowd  string
 	Others func() []string
-	// Far, if set, lists where such pilots may work on other disks, which may hang.
+	// Far, if set, lists where such pilots may work on other disks, which may hang. A sandbox that shows one of those serves a single job.
 	Far func() []string
 	// Known, if set, has as keys the folders of other pilots, wherever they are, by paths with no links. They are unseen while they last.
 	// A value changes whenever a pilot starts in its folder.

@@ -139,7 +139,7 @@ func systemMounts() []mount {
 }
 
 // enterRoot builds the planned tree on the empty directory root and makes it
-// the calling process's whole file system. Foreign folders are left to coverPilots.
+// the calling process's whole file system.
 func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach from the host's mounts: %w", err)
@@ -154,7 +154,8 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Mount("", root, "", unix.MS_UNBINDABLE, ""); err != nil {
 		return fmt.Errorf("mark the root: %w", err)
 	}
-	plan = slices.DeleteFunc(slices.Clone(plan), func(m mount) bool { return m.Kind == foreign })
+	pilots := slices.DeleteFunc(slices.Clone(plan), func(m mount) bool { return m.Kind != foreign })
+	plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == foreign })
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
 		err := m.attach(root)
@@ -196,7 +197,10 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
 		return fmt.Errorf("drop the host's root: %w", err)
 	}
-	return os.Chdir("/")
+	if err := os.Chdir("/"); err != nil {
+		return err
+	}
+	return coverPilots(pilots)
 }
 
 func (m mount) attach(root string) error {

@@ -194,34 +194,27 @@ func TestADiskBesideMayFailWithAnyError(t *testing.T) {
 	}
 }
 
-func TestASandboxIsUsedAgainBesideAHungDiskAndHidesNewPilots(t *testing.T) {
+// A cover on a network's disk may be lost while the table of mounts still has it.
+func TestASandboxThatShowsADiskBesideServesOneJob(t *testing.T) {
 	if !inOwnNamespaces(t) {
 		return
 	}
 	pool := t.TempDir()
 	must(t, errors.Join(MkdirAll(pool+"/b"), mountEmpty(pool+"/b", 0o755)))
 	defer unix.Unmount(pool+"/b", unix.MNT_DETACH) //nolint:errcheck // the namespace ends with the test
-	mountSilent(t, pool+"/hung")
+	put(t, pool+"/b/work/job", "secret")
 	h := newHost(t, Config{
 		Dir: pool + "/a", Mounts: []string{pool}, Crowd: pool, Others: func() []string { return nil },
-		Far: func() []string { return []string{pool + "/b/work", pool + "/hung/work"} },
+		Far: func() []string { return []string{pool + "/b/work"} },
 	})
-	boxes := map[*Sandbox]bool{}
-	const jobs = 10
-	for job := range jobs {
-		if job%3 == 1 { // a pilot starts, or starts again
-			must(t, os.RemoveAll(pool+"/b/work"))
-			put(t, pool+"/b/work/job", "secret")
-		}
+	used := map[*Sandbox]bool{}
+	for job := range 5 {
 		c, err := h.Acquire(Tenant{User: "ada"})
 		must(t, err)
-		boxes[c] = true
-		if got := shell(t, c, "cat "+pool+"/b/work/job; grep -c /b/work /proc/self/mountinfo"); got != fmt.Sprint(min(job, 1)) {
-			t.Errorf("job %d reads, and counts covers: %q", job, got)
+		if got := shell(t, c, "cat "+pool+"/b/work/job; true"); got != "" || used[c] {
+			t.Errorf("job %d reads %q; its sandbox was used before: %v", job, got, used[c])
 		}
+		used[c] = true
 		h.Release(c)
-	}
-	if len(boxes) > jobs/2 { // one may expire on a busy machine
-		t.Errorf("%d jobs took %d sandboxes", jobs, len(boxes))
 	}
 }

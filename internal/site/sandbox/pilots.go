@@ -1,16 +1,15 @@
 package sandbox
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"time"
 
-	"github.com/moby/sys/mountinfo"
 	"golang.org/x/sys/unix"
 )
 
@@ -22,7 +21,7 @@ func (s *secrets) knownPilots(plan []mount) map[string]string {
 	known := map[string]string{}
 	if s.far != nil && len(s.crowd) > 1 && len(targets(plan, s.crowd)) > 0 {
 		for _, dir := range s.far() {
-			known[dir] = "" // see coverAgain
+			known[dir] = rand.Text() // a pilot may have started there since the last plan
 		}
 	}
 	if s.known != nil {
@@ -36,73 +35,35 @@ func withPilots(plan []mount, known map[string]string, mounts mountTable) []moun
 	for _, dir := range slices.Sorted(maps.Keys(known)) {
 		for _, at := range targets(plan, dir) {
 			over := innermost(plan, at)
-			apart, disk := over.Apart, fileID{}
+			apart := over.Apart
 			for above := dir; !within(over.Source, above) && above != "/"; above = filepath.Dir(above) {
-				if m := mounts[above]; m != nil {
-					apart, disk.inode = true, max(disk.inode, uint64(m.ID)) //nolint:gosec // it is not negative
-				}
+				apart = apart || mounts[above] != nil
 			}
-			plan = append(plan, mount{Kind: foreign, Source: known[dir], Target: at, Apart: apart, file: disk})
+			plan = append(plan, mount{Kind: foreign, Source: known[dir], Target: at, Apart: apart})
 		}
 	}
 	return plan
 }
 
-// coverAgain readies a sandbox that has waited for another job. Nothing tells when a pilot starts at a far place,
-// so its supervisor looks again.
-func (c *Sandbox) coverAgain() error {
-	if !c.isolated || !slices.ContainsFunc(c.host, func(m mount) bool { return m.Kind == foreign && m.Source == "" }) {
-		return nil
-	}
-	if err := c.awaitSupervisor(); err != nil {
-		return err
-	}
-	c.ready = false
-	if err := c.link.send(order{Cover: true}); err != nil {
-		return err
-	}
-	return c.awaitSupervisor()
-}
-
-// coverName is the source of each cover, as the table of mounts has it.
-const coverName = "tess-cover"
-
-// coverPilots covers the plan's foreign folders that are not covered yet. It leaves those to be covered later whose disk
-// has failed, or is apart and does not answer in time. Until then their targets are keys of pending.
-func coverPilots(plan []mount, pending *sync.Map) error {
-	folders := slices.DeleteFunc(slices.Clone(plan), func(m mount) bool {
-		_, out := pending.Load(m.Target)
-		return m.Kind != foreign || out
-	})
-	if len(folders) == 0 {
-		return nil
-	}
-	covers, err := mountinfo.GetMounts(func(m *mountinfo.Info) (skip, stop bool) { return m.Source != coverName, false })
-	if err != nil {
-		return fmt.Errorf("list the covers: %v", err) //nolint:errorlint // it is no refusal of namespaces
-	}
-	for _, cover := range covers {
-		folders = slices.DeleteFunc(folders, func(m mount) bool { return m.Target == cover.Mountpoint })
-	}
+// coverPilots covers other pilots' folders, in the caller's own root. It leaves those to be covered
+// later whose disk has failed, or is apart and does not answer in time.
+func coverPilots(folders []mount) error {
 	const looks, look = 50, 100 * time.Millisecond // counted, so that a pause of this process is no time-out
 	answered, covered := make([]chan struct{}, len(folders)), make([]chan error, len(folders))
 	for i, m := range folders {
 		answered[i], covered[i] = make(chan struct{}), make(chan error, 1)
-		pending.Store(m.Target, true)
 		go func() {
 			_, lookErr := os.Lstat(m.Target)
 			close(answered[i])
 			err := coverPilot(m.Target)
 			// Another disk may have any word for its failure, as for a ticket that has run out.
 			if failed := dead(err) || m.Apart && lookErr != nil && !unreachable(lookErr); !failed {
-				pending.Delete(m.Target)
 				covered[i] <- err
 				return
 			}
 			for covered[i] <- nil; err != nil && !unreachable(err); err = coverPilot(m.Target) {
 				time.Sleep(look)
 			}
-			pending.Delete(m.Target)
 		}()
 	}
 	left := looks
@@ -143,7 +104,7 @@ func closedWithin(done <-chan struct{}, left *int, wait time.Duration) bool {
 }
 
 func coverPilot(dir string) error {
-	return unix.Mount(coverName, dir, "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=4k")
+	return unix.Mount("tmpfs", dir, "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=4k")
 }
 
 // dead reports whether an error is that of a disk that has failed.

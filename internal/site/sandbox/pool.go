@@ -47,7 +47,7 @@ func (h *Host) Acquire(t Tenant) (*Sandbox, error) {
 		return nil, fmt.Errorf("build a sandbox: %w", hostFault{err})
 	}
 	c := h.take(t, host)
-	if c != nil && c.Outdated(0) == nil && c.coverAgain() == nil {
+	if c != nil && c.Outdated(0) == nil {
 		return c, nil
 	} else if c != nil {
 		h.background.Go(c.destroy)

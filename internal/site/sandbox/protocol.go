@@ -27,10 +27,9 @@ type built struct {
 	Forbidden bool // see refusal
 }
 
-// order is every later message. Run comes with two pipes and is answered with a Result, and Cover with built.
+// order is every later message. Run comes with two pipes and is answered with a Result.
 type order struct {
 	Run    *launch
-	Cover  bool // see coverAgain
 	Dir    string
 	Signal syscall.Signal
 	Until  instant

@@ -53,7 +53,6 @@ type supervisor struct {
 	setup
 	orders   chan delivery // closed when the pilot is gone
 	children chan os.Signal
-	covering sync.Map // see coverPilots
 }
 
 type delivery struct {
@@ -90,12 +89,6 @@ func keep() {
 	for d := range k.orders {
 		if d.Run != nil { // a signal here came too late for its program
 			_ = l.send(k.run(d))
-		} else if d.Cover {
-			var answer built
-			if err := coverPilots(k.Plan, &k.covering); err != nil {
-				answer.Error = err.Error()
-			}
-			_ = l.send(answer)
 		}
 	}
 }
@@ -119,9 +112,6 @@ func (k *supervisor) prepare(l *link) error {
 	}
 	if k.Root != "" {
 		if err := enterRoot(k.Root, k.Plan, k.Who); err != nil {
-			return err
-		}
-		if err := coverPilots(k.Plan, &k.covering); err != nil {
 			return err
 		}
 		if k.Who.Stuck {
