@@ -217,11 +217,26 @@ func join(names []*listedName) {
 }
 
 // onlyFollows reports whether a name is known to be a link, and each file that it leads to has a better name already.
+// Unless its copies differ, one origin must have all those names: or else they may be one file before and after a rename.
 func (n *listedName) onlyFollows(earliest map[inode]*listedName) bool {
 	symlink := !slices.ContainsFunc(n.copies, func(f listedFile) bool { return !f.linked })
-	return !slices.ContainsFunc(n.inodes(), func(i inode) bool {
+	var targets []*listedName
+	for _, i := range n.inodes() {
 		other := earliest[i]
-		return other == nil || n.torn() == 0 && (!symlink || other.linked == 1)
+		if other == nil || n.torn() == 0 && (!symlink || other.linked == 1) {
+			return false
+		}
+		targets = append(targets, other)
+	}
+	return n.torn() == 1 || atOneOrigin(targets)
+}
+
+// atOneOrigin reports whether some origin has all of some names, of which there is at least one.
+func atOneOrigin(names []*listedName) bool {
+	return slices.ContainsFunc(names[0].copies, func(at listedFile) bool {
+		return !slices.ContainsFunc(names, func(n *listedName) bool {
+			return !slices.ContainsFunc(n.copies, func(f listedFile) bool { return f.GetOrigins()[0] == at.GetOrigins()[0] })
+		})
 	})
 }
 

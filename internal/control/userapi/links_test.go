@@ -262,3 +262,40 @@ func TestTheCheckLetsAnOriginGoIfAnotherWasListedWithThePinnedFile(t *testing.T)
 	})
 	g.gives("old", dataset, "run/current")
 }
+
+func TestAFileThatIsRenamedAheadOfItsMirrorCountsOnceThroughItsSymlink(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	mirror := t.TempDir()
+	for top, name := range map[string]string{g.Archive: "v2", mirror: "v1"} {
+		for folder, bytes := range map[string]string{"renamed": "same", "replaced": name, "twins": "same"} {
+			g.Write(top, folder+"/"+name, []byte(bytes))
+			g.check(os.Symlink(name, top+"/"+folder+"/latest"))
+		}
+	}
+	g.Write(g.Archive, "twins/v1", []byte("same"))
+	g.addOrigin("b", mirror)
+	for folder, want := range map[string]int{"renamed": 1, "replaced": 2, "twins": 2} {
+		if files := g.entries(g.add(folder)); len(files) != want {
+			t.Errorf("%s has %v", folder, files)
+		}
+	}
+}
+
+func TestAnOtherNameThatOneOriginCannotServeDoesNotFailTheCheck(t *testing.T) {
+	t.Parallel()
+	g, leaving, odd := start(t, func(*api.Settings) {}), t.TempDir(), t.TempDir()
+	g.Write(g.Archive, "other", nil)
+	g.pinnedFolder(leaving, "run")
+	g.addOrigin("leaving", leaving)
+	g.add("run")
+	g.pinnedFolder(g.Archive, "run")
+	g.Write(odd, "run/current", []byte("old"))
+	g.check(os.Symlink(odd+"/run/current", odd+"/run/old"))
+	g.addOrigin("odd", odd)
+	g.Run("admin", "node", "drain", "leaving")
+	g.Eventually("the check to pass", func() bool {
+		_, _, code := g.Try("grid", "--check")
+		return code == 0
+	})
+}

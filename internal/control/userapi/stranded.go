@@ -130,11 +130,11 @@ func (svc *Service) findStranded(ctx context.Context, search *strandedSearch) (p
 		for from := uint64(0); from < h.GetDataset().GetFiles(); from += catalog.PageSize {
 			files, err := svc.notHeldBy(ctx, h, from, search.staying)
 			if err == nil {
-				files, err = svc.lackedBy(ctx, search.staying, files)
+				files, err = svc.lackedBy(ctx, search.staying, files, true)
 			}
 			if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
 				var nowhere []*api.File
-				nowhere, err = svc.lackedBy(ctx, search.drained, files)
+				nowhere, err = svc.lackedBy(ctx, search.drained, files, false)
 				files = slices.DeleteFunc(files, func(f *api.File) bool { return slices.Contains(nowhere, f) })
 			}
 			if err != nil {
@@ -172,7 +172,8 @@ func needsProof(entry *api.File) bool { return entry.GetPinned() && len(entry.Ge
 
 // lackedBy returns the entries that none of some origins lists, but with another size or as a version that was replaced.
 // If one needs proof, the origin must also have the very file that was listed, or all its other names.
-func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries []*api.File) ([]*api.File, error) {
+// If lenient is set, an origin lacks a name that it cannot serve, which is otherwise an error.
+func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries []*api.File, lenient bool) ([]*api.File, error) {
 	if len(entries) == 0 {
 		return nil, nil
 	}
@@ -192,6 +193,7 @@ func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries [
 		return nil, err
 	}
 	ls := svc.newLister(false)
+	ls.lenient = lenient
 	defer ls.close()
 	l, err := ls.askOrigins(ctx, origins, paths, nil)
 	if err != nil {
