@@ -23,9 +23,16 @@ type jump struct {
 
 const restoreMarginMs = 1000_000
 
-func (j jump) from(counter, perSecond uint64) uint64 {
+func (j jump) from(counter, perSecond uint64) uint64 { return j.leaving(0, counter, perSecond) }
+
+// fromVersion is for dataset versions, which a script can add faster than their rate. The level must leave room for the backup's age,
+// though a later restore may then go back: that is the lesser harm, beside one number for two versions.
+func (j jump) fromVersion(version uint64) uint64 { return j.leaving(j.backupMs, version, 1) }
+
+// leaving goes to the grid's level if that is more than roomMs ahead of the counter.
+func (j jump) leaving(roomMs, counter, perSecond uint64) uint64 {
 	used := func(ms uint64) uint64 { return ms/1000*perSecond + ms%1000*perSecond/1000 }
-	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter {
+	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter+used(roomMs) {
 		return level
 	}
 	if j.undated {
@@ -56,7 +63,7 @@ func (s *step) restored(c *Restored) {
 	files, versions := catalog.Used(&s.Txn)
 	catalog.SkipIDs(&s.Txn, jump.from(files, 1_000_000)-files)
 	if c.GetThorough() {
-		catalog.SkipVersions(&s.Txn, uint32(jump.from(versions, 1)-versions))
+		catalog.SkipVersions(&s.Txn, uint32(jump.fromVersion(versions)-versions))
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 

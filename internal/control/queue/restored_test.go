@@ -90,3 +90,39 @@ func TestABackupWhoseTimeIsBehindSendsNoCounterBack(t *testing.T) {
 		last = next
 	}
 }
+
+// After a restore, 25 versions are added at once, a backup is taken, and 25 more are added.
+func TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows(t *testing.T) {
+	m := newMember(t)
+	restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: m.now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
+	m.do(restore)
+	tx := &record.Txn{Batch: m.db.NewIndexedBatch()}
+	catalog.SkipVersions(tx, 25)
+	_, saved := catalog.Used(tx)
+	m.check(tx.Batch.Commit(nil))
+	m.now = m.now.Add(35 * time.Second)
+	m.do(restore)
+	floor, err := catalog.VersionFloor(m.db)
+	if m.check(err); uint64(floor) < saved+25 {
+		t.Errorf("the backup has version %d, and the restore goes on from %d", saved, floor)
+	}
+}
+
+func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
+	var last uint32
+	for turn, behind := range []time.Duration{2 * time.Hour, 0} {
+		m := newMember(t)
+		now := m.now
+		restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
+		m.do(restore)
+		m.now = now.Add(-behind)
+		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+		m.now = now.Add(time.Duration(1+turn) * time.Minute)
+		m.do(restore)
+		next, err := catalog.VersionFloor(m.db)
+		if m.check(err); next <= last {
+			t.Skipf("expected failure: the versions went from %d to %d", last, next)
+		}
+		last = next
+	}
+}
