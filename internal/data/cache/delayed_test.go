@@ -5,16 +5,28 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/waittest"
 )
 
 func TestFilesThatWaitForTheirArchiveAreToldOfAndHoldUpNoOthers(t *testing.T) {
+	r, files := slowFilesHoldUpNoOthers(t, func(*api.File) {})
+	r.wantSent(0, files...)
+}
+
+func TestAfterARestoreFilesThatWaitForTheirArchiveHoldUpNoOthers(t *testing.T) {
+	slowFilesHoldUpNoOthers(t, func(entry *api.File) { entry.Hash, entry.Restore = nil, 7 })
+}
+
+func slowFilesHoldUpNoOthers(t *testing.T, prepare func(*api.File)) (*region, []*file) {
 	r := newRegion(t, longLease, 1, 1, 1<<30)
 	p := r.startPlanner()
 	var slow []*file
 	for range 2*maxStaging + 44 {
-		slow = append(slow, r.add(4*block))
+		f := r.add(4 * block)
+		prepare(f.entry)
+		slow = append(slow, f)
 	}
 	instant, recalled := r.add(40*block), make(chan struct{})
 	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
@@ -48,7 +60,7 @@ func TestFilesThatWaitForTheirArchiveAreToldOfAndHoldUpNoOthers(t *testing.T) {
 		waittest.Until(t, "a slow file", p.knows(f, content.AllParts))
 	}
 	waittest.Until(t, "no file to be delayed", delayed(0))
-	r.wantSent(0, append(slow, instant)...)
+	return r, append(slow, instant)
 }
 
 func TestAnOrderDoesNotWaitForThoseOfAnotherSource(t *testing.T) {

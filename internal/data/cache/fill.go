@@ -28,6 +28,7 @@ type run struct {
 	failures   int // of the runs before it
 	ticket     ticket
 	passing    bool // its blocks go to memory
+	forHash    bool // its block is not kept, so it matters not who owns the file
 	// launched is closed once the run has had its turn on the link, or needs none.
 	launched chan struct{}
 	launch   func()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -52,24 +51,19 @@ func (r *relogged) note(entry *api.File, file content.File) {
 	r.files[reloggedKey{entry.GetId(), entry.GetRestore()}] = file
 }
 
-// relog asks each origin once for the hash of entry, which comes with its first block.
-func (c *Cache) relog(ctx context.Context, entry *api.File) (content.File, error) {
+// relog asks each origin once for the hash of entry, which comes with its first block. That crosses the link like any run.
+func (c *Cache) relog(ctx context.Context, entry *api.File, urgent bool) (content.File, error) {
 	f, err := content.NewFetch(entry, "")
 	if err != nil {
 		return content.File{}, err
 	}
-	asking := c.relogged.asking.DoChan(fmt.Sprint(entry.GetId(), " ", entry.GetRestore()), func() (any, error) {
+	f.Patience = c.originPatience()
+	asking := c.relogged.asking.DoChan(fmt.Sprint(entry.GetId(), " ", entry.GetRestore(), " ", urgent), func() (any, error) {
 		var logged content.File
-		err := c.trySources(entry, func(u *upstream, server *api.Node, last bool) error {
-			f.Name, f.Address, f.Count, f.Patience = server.GetName(), server.GetAddress(), 1, c.originPatience()
-			asked := time.Now()
-			err := u.fetch(c.life, f, last, func(file content.File, b content.Block) error {
-				c.counters.fetched(u.role, int64(len(b.Data)), true)
-				logged = file
-				return nil
-			})
-			u.note(server, f, err, asked)
-			return err
+		r := &run{entry: entry, want: content.FileOf(entry), end: 1, forHash: true, ticket: ticket{urgent: urgent}, launch: func() {}}
+		err := c.fetchOriginal(f, r, func(file content.File, _ content.Block) error {
+			logged = file
+			return nil
 		})
 		if err == nil {
 			c.relogged.note(entry, logged)
@@ -88,7 +82,7 @@ func (c *Cache) relog(ctx context.Context, entry *api.File) (content.File, error
 func (c *Cache) awaitRelogged(ctx context.Context, entry *api.File) (content.File, error) {
 	well := c.fitness.whileWell()
 	for t := (tries{}); ; {
-		file, err := c.relog(ctx, entry)
+		file, err := c.relog(ctx, entry, true)
 		if err == nil {
 			return file, nil
 		} else if err = t.fail(err, c.patience()); err == nil {

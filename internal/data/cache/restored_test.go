@@ -5,7 +5,11 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -48,4 +52,27 @@ func TestAfterARestoreStagingReplacesPartOfALostCopy(t *testing.T) {
 	waittest.Until(t, "the file", p.knows(replaced, content.AllParts))
 	r.read(replaced)
 	r.wantSent(block, replaced)
+}
+
+func TestAfterARestoreTheCapHoldsForTheBlocksThatBringHashes(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	var files []*file
+	for range 24 {
+		files = append(files, r.add(block))
+	}
+	r.read(files...)
+	layout := proto.CloneOf(r.Directory().GetLayout())
+	layout.Regions[0].LinkBytesPerS = 40 * block
+	_, err := r.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
+	must(t, err)
+	r.settle()
+	for _, f := range files {
+		f.entry.Hash, f.entry.Restore = nil, 7
+	}
+	began := time.Now()
+	r.read(files...)
+	if took := time.Since(began); took < 400*time.Millisecond {
+		t.Errorf("24 blocks at 40 a second took only %v", took)
+	}
+	r.wantSent(block, files...)
 }

@@ -245,7 +245,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		return err
 	}
 	// The new owner may have the same blocks in its own queue, since this cache had none to lend when it asked.
-	if owner, _ := c.members.around(r.entry.GetId()); owner != nil {
+	if owner, _ := c.members.around(r.entry.GetId()); owner != nil && !r.forHash {
 		return errNotOwner
 	}
 	if trusted && !last && u.failed.Avoided(server.GetAddress()) {

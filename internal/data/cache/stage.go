@@ -140,7 +140,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 	if !known {
 		pass()
 		var err error
-		if want, err = s.cache.relog(ctx, entry); err != nil {
+		if want, err = s.cache.relog(ctx, entry, false); err != nil {
 			return err
 		}
 	}
