@@ -10,8 +10,8 @@ So did a single process that swallowed the exception which `SIGINT` raised.
 **Fix.** A save after a signal from outside stands only if the signal was `SIGTERM`, came with notice, and met no second process. Only a parent learns how its child ended, so the supervisor shows that there was none:
 it reaps orphans itself, and the kernel adds the page faults of a reaped child to its parent's. Saves that programs make now have the 250 ms of probation that steps have.
 
-**Test.** `TestWhenEveryProcessIsSignalledOnlyALoneOnesSaveOnNoticeStands`, `TestALiveSaveThatFollowsASignalIsNotKept`, `TestAProgramIsAloneOnlyIfItHadNoOtherProcess`.
+Since [2204](2204-two-sigterms-count-as-one.md), no such save stands.
+
+**Test.** `TestWhenEveryProcessIsSignalledNoSaveStands`, `TestALiveSaveThatFollowsASignalIsNotKept`.
 
 **Cost.** When every process is signalled, a program with children or in an image loses the work since its last save, up to an interval. A notice to the pilot alone costs nothing. Each save leaves 250 ms later.
-
-**Not covered.** A program that asks for `SA_NOCLDWAIT` leaves no trace of its children. One that ignores `SIGCHLD` is taken to have some.

@@ -6,8 +6,8 @@
 
 **Cause.** The fix of 1702 spared a lone process's save, however many signals it had met.
 
-**Fix.** A save stands only if it met one `SIGTERM`. The pilot sends none to a sandbox that has had one from outside, and after a notice waits up to 250 ms for that.
+**Fix.** No save stands after a signal from outside. A first fix counted the signals, which failed: see [2204](2204-two-sigterms-count-as-one.md).
 
-**Test.** `TestASaveThatMetTwoSIGTERMsIsNotKept`, `TestAProgramGetsNoSecondSIGTERMFromThePilot`.
+**Test.** `TestASaveThatMetTwoSIGTERMsIsNotKept`.
 
-**Cost.** A notice reaches programs up to 250 ms later. If the pilot and `tess-sandbox` are signalled and the program is not, as by `pkill tess`, it is not asked to save, and loses up to an interval.
+**Cost.** [2203](2203-signal-to-all-loses-saves.md).

@@ -99,8 +99,8 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		l.a.spool.drop([]file{state})
 		return false, statErr
 	}
-	l.a.startProbation(false)
-	if err := cmp.Or(err, l.record.check(false)); err != nil {
+	l.a.startProbation()
+	if err := cmp.Or(err, l.record.check()); err != nil {
 		return false, err
 	}
 	state.shape, l.doubted = shapeOf(info), nil

@@ -41,25 +41,19 @@ func (r record) spoilt() error {
 	return cmp.Or(r.a.checkDisk(), errDiskFull)
 }
 
-// check must pass before any of the run's work is taken. See signalSpoils for spared.
-func (r record) check(spared bool) error {
+// check must pass before any of the run's work is taken.
+// After a signal not even a save is: a second may have cut it short, and the kernel merges signals, so they cannot be counted.
+func (r record) check() error {
 	r.a.runner.disk.look(r.a.box, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	if err := cmp.Or(r.a.checkFiles(work), r.a.box.Outdated(0), r.spoilt()); err != nil {
 		return err
 	}
-	if r.a.signalSpoils(spared)() {
+	if r.a.signalled() {
 		return errSignalled
 	}
 	return nil
-}
-
-// signalSpoils returns a function that reports whether the sandbox has had a signal from outside that counts. One does not:
-// a SIGTERM that comes with notice, if spared says that it met only one process, which saved as it would have on ours.
-func (a *Attempt) signalSpoils(spared bool) func() bool {
-	signalled, box := a.signalled, a.box
-	return func() bool { return signalled() && (!spared || !box.OnlyTerminated() || !a.opts.Notice.comesSoon()) }
 }
 
 // A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too,
@@ -71,9 +65,9 @@ type probation struct {
 }
 
 // startProbation follows a run's end or a live save. It takes in those before.
-func (a *Attempt) startProbation(spared bool) {
+func (a *Attempt) startProbation() {
 	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || a.inputs.stay()
-	earlier, signalled, p := a.probation, a.signalSpoils(spared), &probation{over: make(chan struct{}), long: long}
+	earlier, signalled, p := a.probation, a.signalled, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
 	reread := a.rereadLater()
 	time.AfterFunc(sandbox.SignalSkew, func() {

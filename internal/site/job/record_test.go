@@ -91,9 +91,9 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
 	a.saver, a.signalled = newSaver(t.Context(), a, abort), func() bool { return true }
-	a.startProbation(false)
+	a.startProbation()
 	a.signalled = func() bool { return false }
-	a.startProbation(false)
+	a.startProbation()
 	a.save()
 	<-a.saver.idle
 	if m.saved != nil || context.Cause(ctx) == nil {
@@ -101,19 +101,20 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	}
 }
 
-func TestWhenEveryProcessIsSignalledOnlyALoneOnesSaveOnNoticeStands(t *testing.T) {
+func TestWhenEveryProcessIsSignalledNoSaveStands(t *testing.T) {
 	const save = `trap 'echo >ckpt/n; exit 85' TERM; `
 	const signalled = `kill $$; ` // as by the batch system
 	for name, c := range map[string]struct {
-		script         string
-		signal         syscall.Signal
-		notice, stands bool
+		script string
+		signal syscall.Signal
+		notice bool
 	}{
-		"alone":            {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGTERM, true, true},
-		"another signal":   {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGINT, true, false},
-		"no notice":        {pauseAlone + `echo >ckpt/n; exit 85`, syscall.SIGTERM, false, false},
-		"a child that ran": {save + `sleep 600 & ` + pauseAlone + signalled + `wait`, syscall.SIGTERM, true, false},
-		"a child it reaps": {save + `(` + pauseAlone + `); ` + signalled + `while :; do :; done`, syscall.SIGTERM, true, false},
+		"alone":            {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGTERM, true},
+		"twice, seen once": {`trap 'trap "exit 85" TERM; echo half >ckpt/n; kill $$; echo rest >>ckpt/n' TERM; ` + pauseAlone + signalled + `while :; do :; done`, syscall.SIGTERM, true},
+		"another signal":   {save + pauseAlone + signalled + `while :; do :; done`, syscall.SIGINT, true},
+		"no notice":        {pauseAlone + `echo >ckpt/n; exit 85`, syscall.SIGTERM, false},
+		"a child that ran": {save + `sleep 600 & ` + pauseAlone + signalled + `wait`, syscall.SIGTERM, true},
+		"a child it reaps": {save + `(` + pauseAlone + `); ` + signalled + `while :; do :; done`, syscall.SIGTERM, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m, given := newMachine(t), make(chan struct{})
@@ -129,8 +130,8 @@ func TestWhenEveryProcessIsSignalledOnlyALoneOnesSaveOnNoticeStands(t *testing.T
 			} else {
 				o.ends(machineAtFault, errSignalled.Error())
 			}
-			if kept := m.saved != nil; kept != c.stands {
-				t.Errorf("a save was kept: %v", kept)
+			if m.saved != nil {
+				t.Error("a save was kept")
 			}
 		})
 	}

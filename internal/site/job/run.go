@@ -123,13 +123,11 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 			end.cutShort = result.Signal
 		}
 	}
-	// Of two SIGTERMs, ours and one from outside, the second may have cut the save short.
-	spared := saveAfter > 0 && end.ExitCode == exitSaved && !result.Terminated && result.AloneSince(w.unsignalled.Add(-sandbox.SignalSkew))
-	a.startProbation(spared)
+	a.startProbation()
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
-	switch err := cmp.Or(err, record.check(spared)); {
+	switch err := cmp.Or(err, record.check()); {
 	case err != nil:
 		return end, err
 	case result.OutOfMemory:

@@ -3,13 +3,10 @@ package job
 import (
 	"context"
 	"os"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
-
-	"example.org/tess/internal/site/sandbox"
 )
 
 // pauseAlone is pause, with no second process.
@@ -30,35 +27,6 @@ func TestASaveThatMetTwoSIGTERMsIsNotKept(t *testing.T) {
 	}).ends(reclaimedOutcome, "reclaimed")
 	if m.saved != nil {
 		t.Error("it was kept")
-	}
-}
-
-// The program stands in for the batch system in signalling itself.
-func TestAProgramGetsNoSecondSIGTERMFromThePilot(t *testing.T) {
-	for name, noticeFirst := range map[string]bool{"signal first": false, "notice first": true} {
-		t.Run(name, func(t *testing.T) {
-			m := newMachine(t)
-			notice, given := minutesNotice()
-			var skew time.Duration
-			b := saving(`trap 'n=$((n+1))' TERM; kill $$; `+pauseAlone+`echo signals=$n >ckpt/n; exit 85`, 600)
-			m.runDisturbed(b, Options{Notice: notice}, func(a *Attempt) {
-				supervisor, start := supervisorOf(t, a.box), time.Now()
-				if noticeFirst {
-					close(given)
-					time.Sleep(sandbox.SignalSkew / 10)
-				}
-				_ = syscall.Kill(supervisor, syscall.SIGTERM)
-				if !noticeFirst {
-					close(given)
-				}
-				skew = time.Since(start)
-				time.Sleep(2 * sandbox.SignalSkew)
-			}).ends(reclaimedOutcome, "reclaimed")
-			inTime := skew < sandbox.SignalSkew/2 // or this machine was too slow, and the save may be dropped
-			if (inTime || m.saved != nil) && !strings.Contains(string(m.saved), "signals=1\n") {
-				t.Errorf("the save is %q", m.saved)
-			}
-		})
 	}
 }
 

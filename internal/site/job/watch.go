@@ -23,7 +23,6 @@ type watch struct {
 	done     chan struct{} // closed when the run has ended
 
 	sentUntil   time.Time // what the supervisor was last told
-	unsignalled time.Time // when the sandbox had last had no signal from outside
 	nextMeasure time.Time
 	cpuBefore   time.Duration // used for earlier steps, by a program that stays up
 
@@ -32,14 +31,13 @@ type watch struct {
 	afterSignal time.Duration // since SIGTERM
 	lateAnswer  time.Duration // until its first live save, if that came long after the signal
 	terminated  bool
-	heldBack    bool          // see holdBack
 	signalled   bool          // it has been asked to save
 	awaiting    bool          // the last live save asked for has not come
 	lastChance  time.Duration // the position up to which it may answer a notice; zero before one
 }
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
-	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{}), unsignalled: time.Now()}
+	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = pace{interval: interval, at: a.position - a.startup, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
@@ -68,10 +66,7 @@ func (w *watch) loop(ctx context.Context) error {
 		if err := w.record.spoilt(); err != nil && (!w.a.inputs.scouting() || w.a.opts.Notice.given()) {
 			return err
 		}
-		// After a signal only a save is of any use, and only one that answers a SIGTERM with notice.
-		if now := time.Now(); !w.a.signalled() {
-			w.unsignalled = now
-		} else if w.interval == 0 || !w.a.box.OnlyTerminated() || !w.a.opts.Notice.comesSoon() {
+		if w.a.signalled() {
 			return errSignalled
 		}
 		if err := w.steer(ctx); err != nil {
@@ -177,9 +172,6 @@ func (w *watch) starting() bool {
 // It is then given up, since all that it did from there on would be lost on top of an interval.
 // A move need cost nothing, so there the moment is renewed until the move's own deadline.
 func (w *watch) leave() error {
-	if w.holdBack() {
-		return nil
-	}
 	if w.lastChance == 0 || w.a.opts.Notice.moves() {
 		w.lastChance, w.awaiting = w.at+w.lead()+w.margin, false
 	}
@@ -199,29 +191,12 @@ func (w *watch) leave() error {
 	return nil
 }
 
-// holdBack reports whether it has waited, as it does once, for a signal to every process that may have been the notice.
-// The program would get that on top of ours, and its save would be lost. One that is stopped cannot afford the wait.
-func (w *watch) holdBack() bool {
-	notice := w.a.opts.Notice
-	if w.heldBack || w.terminated || notice.moves() || !w.until.After(w.advanced) {
-		return false
-	}
-	w.heldBack = true
-	select {
-	case <-time.After(min(sandbox.SignalSkew, time.Until(notice.Deadline())/10)):
-	case <-w.done:
-	}
-	return true
-}
-
-// terminate returns SIGTERM, which the caller must send, unless the program has had it, from us or from outside.
+// terminate returns SIGTERM, which the caller must send, unless the program has had it.
 func (w *watch) terminate() syscall.Signal {
 	if w.terminated {
 		return 0
 	}
-	if w.terminated, w.asked = true, w.at; w.a.signalled() {
-		return 0
-	}
+	w.terminated, w.asked = true, w.at
 	return syscall.SIGTERM
 }
 

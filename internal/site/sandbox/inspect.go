@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
@@ -32,4 +34,10 @@ func (c *Sandbox) Writing() []fs.FileInfo {
 		info, err := os.Lstat(link) // its own mode says how the file was opened
 		return err == nil && info.Mode()&0o200 != 0
 	})
+}
+
+// statFields returns what follows the name in a process's stat, or nothing if it has gone.
+func statFields(pid int) [][]byte {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 }

@@ -144,17 +144,6 @@ func TestMessageQueuesEndWithTheirProgram(t *testing.T) {
 	}
 }
 
-func TestAProgramIsAloneOnlyIfItHadNoOtherProcess(t *testing.T) {
-	bothModes(t, func(t *testing.T, c *Sandbox) {
-		for text, want := range map[string]bool{"exit 85": true, "exec true": true, "(:); exit": false, "sleep 600 &": false, "exec env --ignore-signal=CHLD true": false} {
-			began := time.Now()
-			if result := patiently(t, c, script(text, io.Discard)); result.AloneSince(began) != want {
-				t.Errorf("%s: alone is not %v", text, want)
-			}
-		}
-	})
-}
-
 func TestWhatAKilledSandboxLeftIsEnded(t *testing.T) {
 	dir := t.TempDir()
 	h := newHost(t, Config{Dir: dir, NoNamespaces: true})

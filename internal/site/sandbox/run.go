@@ -52,8 +52,6 @@ type Result struct {
 	Breach     string
 	CPU        time.Duration
 	PeakMemory int64
-	// Company is a time by which all its processes but the first had ended, if it had any.
-	Company instant
 }
 
 // Temp is the programs' TMPDIR, as they know it.

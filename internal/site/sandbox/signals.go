@@ -25,7 +25,6 @@ const alarmFD = supervisorFD + 1
 const (
 	signalAlarm byte = iota // it has had one of outsideSignals
 	diskAlarm               // the disk has filled
-	otherAlarm              // comes before the signalAlarm of any but SIGTERM
 )
 
 // raise fails only once the pilot is gone.
@@ -44,10 +43,7 @@ func raiseAlarms() {
 		signal.Notify(caught, s)
 	}
 	go func() {
-		for s := range caught {
-			if s != unix.SIGTERM {
-				raise(otherAlarm)
-			}
+		for range caught {
 			raise(signalAlarm)
 		}
 	}()
@@ -58,8 +54,7 @@ type alarms struct {
 	mu      sync.Mutex
 	open    bool
 	fd, pid int
-	count   int  // of signals
-	other   bool // one of them was not SIGTERM
+	count   int // of signals; two that come close together may count as one
 	filled  int
 	lastRun time.Time
 }
@@ -81,7 +76,6 @@ func (a *alarms) drain() {
 		if n == 0 {
 			a.count++
 		}
-		a.other = a.other || n == 0 || bytes.IndexByte(buf[:max(n, 0)], otherAlarm) >= 0
 		a.count += bytes.Count(buf[:max(n, 0)], []byte{signalAlarm})
 		a.filled += bytes.Count(buf[:max(n, 0)], []byte{diskAlarm})
 		if n <= 0 && !errors.Is(err, unix.EINTR) {
@@ -91,17 +85,17 @@ func (a *alarms) drain() {
 }
 
 // pending reports whether a signal waits for a supervisor that has not had a core since. It needs a.mu.
-func (a *alarms) pending() (waits bool) {
+func (a *alarms) pending() bool {
 	if !a.open {
 		return false
 	}
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", a.pid)) // drain tells of its death
 	for _, s := range outsideSignals() {
 		if inMask(string(status), "ShdPnd", s) {
-			waits, a.other = true, a.other || s != unix.SIGTERM
+			return true
 		}
 	}
-	return waits
+	return false
 }
 
 // inMask reports whether a field of a process's status has the signal.
@@ -148,11 +142,4 @@ func (c *Sandbox) WatchSignals() (signalled func() bool) {
 		a.drain()
 		return pending || a.count > before
 	}
-}
-
-// OnlyTerminated reports whether a single SIGTERM is the only signal that WatchSignals has ever found.
-func (c *Sandbox) OnlyTerminated() bool {
-	c.alarms.mu.Lock()
-	defer c.alarms.mu.Unlock()
-	return !c.alarms.other && c.alarms.count <= 1
 }

@@ -183,11 +183,10 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
-	others := company{program: pid, faults: "0"}
 	for {
 		select {
 		case <-k.children:
-			if others.reapProgram(result) {
+			if reapProgram(pid, result) {
 				return true
 			}
 			if hold.stopped { // a batch system may have resumed every process
@@ -200,7 +199,7 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 				return false
 			}
 			if d.Signal != 0 {
-				if d.Signal == unix.SIGTERM && others.reapProgram(result) {
+				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
 					return true
 				}
 				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
@@ -209,7 +208,6 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 			}
 			hold.set(d.Until)
 		case <-look.C:
-			others.look(result)
 			used := k.inspect(run.Run, result)
 			if result.OutOfMemory || result.Breach != "" {
 				return false
@@ -315,7 +313,6 @@ func reap(program int, result *Result) reaped {
 		result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
 	}
 	if pid != program {
-		result.Company = now()
 		return reapedOther
 	}
 	result.ExitCode = status.ExitStatus()
