@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A pilot has --mount DATA --dir DATA/tess. DATA/eos is a FUSE disk on which no pilot has ever worked, and which no job touches. It hangs.
-Right (bug 1623; as before 16e42fcf): 20 empty jobs end within 30 s, and leave no heap of processes. CONTROL=1: it answers EIO. Needs root."""
+Right (bug 1623): 20 empty jobs end within 30 s, and leave no heap of processes. CONTROL=1: it answers EIO. Needs root."""
 
 import ctypes
 import errno

@@ -10,6 +10,6 @@
 
 **Test.** `TestALinkThatIsSwappedUnderARunSpoilsIt`, `TestAFolderThatIsReplacedOnADiskWithNoBlockDeviceSpoilsARun`. Of those file systems only tmpfs was tried.
 
-**Cost.** Running jobs start again at such a swap even if the old folder stays, since its removal may have begun anywhere inside. A `--mount` of the folder that holds the link avoids that.
+**Cost.** Running jobs start again at such a swap even if the old folder stays, since its removal may have begun anywhere inside. A `--mount` of the folder that holds the link avoids that, unless `--dir` or a secret lies below it ([2201](2201-unrelated-link-fails-jobs.md)).
 
 **Not covered.** A link or folder on a network's disk is looked at only when a job begins.

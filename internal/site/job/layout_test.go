@@ -89,3 +89,21 @@ func TestAFolderThatIsReplacedOnADiskWithNoBlockDeviceSpoilsARun(t *testing.T) {
 	}).ends(machineAtFault, "calib was replaced")
 	m.run(shell("ls " + site + "/calib")).gives(map[string]string{"stdout": "b\n"})
 }
+
+func TestASwappedLinkToAFileSpoilsARunOnceTheOldFileHasGone(t *testing.T) {
+	site := newSite(t, "token", "v1/runs", "v2/runs", "v3/runs", "1.log", "2.log")
+	point := func(name, to string) error {
+		return cmp.Or(os.Symlink(to, site+"/new"), os.Rename(site+"/new", site+"/"+name))
+	}
+	must(t, cmp.Or(point("runs", "v1/runs"), point("log", "1.log")))
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts, box.Hide = []string{site}, []string{site + "/token"} })
+	needsIsolation(m)
+	read := shell(pause + "cat " + site + "/runs " + site + "/log")
+	m.runDisturbed(read, Options{}, func(*Attempt) {
+		must(t, cmp.Or(point("runs", "v2/runs"), point("log", "2.log"), os.Remove(site+"/1.log")))
+	}).gives(nil)
+	m.runDisturbed(read, Options{}, func(*Attempt) {
+		must(t, cmp.Or(point("runs", "v3/runs"), os.Remove(site+"/v2/runs")))
+	}).ends(machineAtFault, "runs was replaced")
+	m.runDisturbed(shell(pause), Options{}, func(*Attempt) { must(t, os.RemoveAll(site+"/v3")) }).gives(nil)
+}

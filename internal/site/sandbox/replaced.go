@@ -20,6 +20,7 @@ type boundFolders struct {
 	mu       sync.Mutex
 	was      map[string]inode  // by the host's path
 	links    map[string]string // likewise, their texts
+	files    map[string]string // where those lead that lead to a file
 	looked   time.Time
 	replaced error
 }
@@ -37,7 +38,7 @@ func inodeAt(path string) (_ inode, folder bool, err error) {
 	return inode{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino}, s.Mode&unix.S_IFMT == unix.S_IFDIR, err
 }
 
-// watch notes the folders that a plan binds, and the links that lead to folders, on local disks and on that of the sandbox's folder dir.
+// watch notes the folders that a plan binds, and the links that lead into them, on local disks and on that of the sandbox's folder dir.
 // The numbers of a network's files need not last, and a look at them may hang.
 func (b *boundFolders) watch(plan []mount, dir string) error {
 	mounts, err := readMounts()
@@ -56,7 +57,7 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		_, disk := ResolveNear(path, far, nil)
 		return disk == ""
 	}
-	b.was, b.links = map[string]inode{}, map[string]string{}
+	b.was, b.links, b.files = map[string]inode{}, map[string]string{}, map[string]string{}
 	for _, m := range onTop {
 		if m.Kind != readOnly || m.Apart || !m.Entry && !m.Shared {
 			continue
@@ -79,7 +80,7 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 	return nil
 }
 
-// watchLink notes an entry that is a link, if programs may find by it a folder that the host can empty.
+// watchLink notes an entry that is a link, if programs may find by it a folder that the host can empty, or a file that it can take away.
 func (b *boundFolders) watchLink(plan []mount, link mount, far map[string]string) {
 	end := link.Source
 	if !filepath.IsAbs(end) {
@@ -87,7 +88,12 @@ func (b *boundFolders) watchLink(plan []mount, link mount, far map[string]string
 	}
 	end, disk := ResolveNear(end, far, nil)
 	if disk == "" {
-		if _, folder, err := inodeAt(end); err != nil || !folder {
+		if _, folder, err := inodeAt(end); err != nil {
+			return
+		} else if !folder { // one that is bound itself stays
+			if slices.ContainsFunc(targets(plan, end), func(at string) bool { return innermost(plan, at).Source != end }) {
+				b.links[link.name], b.files[link.name] = link.Source, end
+			}
 			return
 		}
 	}
@@ -101,8 +107,8 @@ func errReplaced(path string) error {
 	return fmt.Errorf("the machine's folder %s was replaced during the run, which may have found it empty", path)
 }
 
-// Outdated returns an error once the host has replaced a folder that the sandbox shows, or a link to one. The answer
-// may be as old as maxAge. One that was only removed does not count. It may be called during Run.
+// Outdated returns an error once the host has replaced a folder that the sandbox shows, or a link to one, or a link to a file
+// that has gone. The answer may be as old as maxAge. One that was only removed does not count. It may be called during Run.
 func (c *Sandbox) Outdated(maxAge time.Duration) error {
 	b := &c.bound
 	b.mu.Lock()
@@ -117,6 +123,11 @@ func (c *Sandbox) Outdated(maxAge time.Duration) error {
 		}
 	}
 	for path, was := range b.links {
+		if file, ok := b.files[path]; ok {
+			if _, _, err := inodeAt(file); err == nil { // the sandbox's own link still leads there
+				continue
+			}
+		}
 		if now, err := os.Readlink(path); now != was && (err == nil || errors.Is(err, unix.EINVAL)) { // or it is no link now
 			b.replaced = errReplaced(path)
 		}

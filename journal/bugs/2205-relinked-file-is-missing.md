@@ -1,0 +1,15 @@
+# A file that is published by a link was missing in a running job
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** With `--dir` inside a `--mount`, the site pointed `bad-runs` from `v1/bad-runs` to `v2/bad-runs` and removed `v1`. A running job found 0 of 3 lines and committed. So it did with a link one level down, `exp/calib -> ../v2`.
+
+**Cause.** The fix of 2082 watched only links to folders, and only in the folder that is shown as it was. A deeper link is the host's own, and leads to a `v2` which that view lacks.
+
+**Fix.** A swapped link to a file spoils a run once the old file has gone.
+
+**Test.** `TestASwappedLinkToAFileSpoilsARunOnceTheOldFileHasGone`.
+
+**Cost.** Jobs that never read the file run again too.
+
+**Still open.** The deeper link: `known-issues/2205-deep-link-leads-nowhere.py`. No fix was built. To find such links takes a walk of the whole mount. To spoil a run at each removed folder misses a site that keeps `v1`, and fails sound work beside scratch folders (1986).
