@@ -13,3 +13,4 @@
 **Cost.** One optional field in the stores' answers to each other. Speed is not measured.
 
 **Afterwards.** The old test failed once more, in a full run on a busy machine, and not in 647 repeats on starved cores. By reading, under its lease of 0.4 s a store that is slow for a moment looks away, and an upload or a repair then rightly uses another. That was not traced. The test now has the default lease, with the same assertions.
+It failed again while the machine's disk stalled for over 20 s: a store is passed over after a twentieth of a lease, which was 3 s. Freezing one for 8 s gives the same message. The test's lease is now an hour, with the same assertions, and it passes that freeze.

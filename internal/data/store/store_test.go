@@ -28,8 +28,8 @@ import (
 
 func TestAnUploadIsAtTwoSitesWhenItReturns(t *testing.T) {
 	t.Parallel()
-	// This holds while all stores are up. Under the other tests' short lease, a busy machine makes one look away.
-	g := newGridOn(t, &api.Settings{LeaseS: 60}, anyAddress, Config{}, "s0", "s0", "s1")
+	// This holds while all stores are up. A store whose disk stalls for a twentieth of a lease is rightly passed over.
+	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{}, "s0", "s0", "s1")
 	all := g.putMany(1, 60)
 	for _, stored := range all {
 		if h := g.holders(stored); len(h) != 2 || h[0].Site == h[1].Site {
