@@ -51,7 +51,7 @@ func (r *resending) checkLinkedFolders(incoming *tree) error {
 			continue
 		}
 		name, end := both.resolve(link.Path())
-		if end.GetKind() == filetree.Entry_KIND_FOLDER && !incoming.covers(name) && !r.isAsHere(both, link.Path(), link.Local, map[string]bool{}) {
+		if end.GetKind() == filetree.Entry_KIND_FOLDER && !incoming.covers(name) && !r.isAsHere(both, link.Path(), link.Local, map[[2]string]bool{}) {
 			return fmt.Errorf("%s is a link to the task's %s, which has changed too: add --send-as %[2]s=%s", link.Local, name, physical(link.Local))
 		}
 	}
@@ -59,18 +59,22 @@ func (r *resending) checkLinkedFolders(incoming *tree) error {
 }
 
 // isAsHere reports whether a job finds under a name what a local path leads to.
-func (r *resending) isAsHere(both overlay, name, local string, seen map[string]bool) bool {
+func (r *resending) isAsHere(both overlay, name, local string, seen map[[2]string]bool) bool {
+	there := string(both.at(name).GetTarget())
 	name, e := both.resolve(name)
 	info, err := os.Stat(local)
-	switch {
-	case err != nil || path.IsAbs(name) || seen[name]: // only the grid's machines can tell, or it is being compared
+	pair := [2]string{name, physical(local)}
+	switch here, _ := os.Readlink(local); {
+	case err != nil || path.IsAbs(name): // only the grid's machines can tell where it leads
+		return here != "" && here == there
+	case seen[pair]:
 		return true
 	case e == nil || info.IsDir() != (e.GetKind() == filetree.Entry_KIND_FOLDER):
 		return false
 	case !info.IsDir():
 		return both.incoming.has(name) || r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
 	}
-	seen[name] = true
+	seen[pair] = true
 	for other := range r.entries {
 		if path.Dir(other) == name && !both.incoming.covers(other) {
 			if _, err := os.Lstat(localpath.From(local, path.Base(other))); err != nil {

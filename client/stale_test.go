@@ -243,3 +243,28 @@ func TestAResentLinkLeavesNothingStaleBehindAnother(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatHasChangedBehindAResentOneIsNoticed(t *testing.T) {
+	for _, c := range []struct {
+		was, is string // the target of ana/cfg/current; with none it is a folder
+		refused bool
+	}{{"2018", "2018", false}, {"2018", "", true}, {"/cvmfs/a", "/cvmfs/a", false}, {"/cvmfs/a", "/cvmfs/b", true}, {"/cvmfs/a", "", true}, {"2018", "none", true}} {
+		t.Chdir(t.TempDir())
+		writeLocal(t, "ana/sr/run", "ana/cfg/2018/cut")
+		r := &resending{sentFiles: sentOf(t, "ana/sr/run ana/cfg/2018/cut=1"), files: []File{{Path: "ana/sr", Name: "ana/sr"}}}
+		r.entries["ana/sr/cfg"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte("../cfg")}
+		r.entries["ana/cfg/current"] = &filetree.Entry{Kind: filetree.Entry_KIND_LINK, Target: []byte(c.was)}
+		err := os.Symlink("../cfg", "ana/sr/cfg")
+		if c.is == "" {
+			writeLocal(t, "ana/cfg/current/cut", "")
+		} else {
+			err = errors.Join(err, os.Symlink(c.is, "ana/cfg/current"))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := r.gather(""); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}

@@ -28,6 +28,7 @@ func TestACommandThatCannotStayUpIsRefused(t *testing.T) {
 		"sh -c if true; then S={slice}; else S=7; fi; export S; ./loop":                       "not in a variable",
 		"sh -c S={slice}; ./loop $((S + 1))":                                                  "not in what the shell works out",
 		"sh -c set -ea; S={slice}; ./loop":                                                    "not in a variable",
+		"sh -c S={slice}; C=$(realpath S); ./loop $S":                                         "",
 		"sh -c set -e; S={slice}; ./loop $S":                                                  "",
 		"sh -c GIVEN={slice}; ./loop":                                                         "not in a variable",
 		"sh -c S={slice}; export S; ./loop":                                                   "not in a variable",

@@ -274,6 +274,9 @@ func (g *gathering) addLink(name, at string, info fs.FileInfo, w way) error {
 		if target, err = g.resolve(name, target, nil); err != nil {
 			return err
 		}
+		if w.aside && now.IsDir() && (strings.HasPrefix(name, target+"/") || strings.HasPrefix(at, target+"/")) { // a loop
+			return nil
+		}
 	}
 	w.links, w.made = w.links+1, w.made || !sent
 	return g.add(name, target, w)

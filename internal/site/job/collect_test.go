@@ -93,6 +93,7 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 		{"ana/run/log ana/run/plots/*.txt", "; ln -s m.txt plots/best.txt", "ana/run/plots/best.txt ana/run/plots/m.txt"},
 		{"ana/run/log ana/run/plots/*.txt ana/run/plots/none", "; mkdir plots/none", "ana/run/plots/m.txt"},
 		{"ana/run/log ana/{run,cr}/plots/*.txt", "", "ana/cr/plots/m.txt"},
+		{"ana/run", "; ln -s ../run plots/from; ln -s . plots/here", "ana/run/plots/m.txt"},
 		{"ana", tidy, "ana/plots/m.txt"},
 		{"ana/run/log ana/run/plots/*.txt", "", "ana/run/plots/m.txt"},
 		{"ana/run/log ana/**/*.txt", "", "ana/plots/m.txt"},
@@ -106,6 +107,7 @@ func TestWhatIsWrittenBehindASentLinkIsKeptOnce(t *testing.T) {
 	}
 	run("ln -s old.txt plots/best", "ana/run").gives(map[string]string{"ana/run/plots/best": ""})
 	run("rm plots/pipe; echo 91 >plots/m.txt", "ana/run/plots").ends(failed, "out of the job's directory")
+	run("rm plots/out; echo 91 >plots/m.txt", "ana/run/plots").ends(failed, "not a regular file")
 	run("", "ana/run").ends(failed, "wrote no output")
 	run("", "ana/run/plots/old.txt").ends(failed, "wrote no output")
 }

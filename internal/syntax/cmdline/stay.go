@@ -51,7 +51,9 @@ func CheckStaying(words, placeholders, exported []string) error {
 		switch node := node.(type) {
 		case *syntax.CaseClause:
 			err = unfilled(spelt(node.Word), "a test")
-		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp, *syntax.CmdSubst:
+		case *syntax.CmdSubst:
+			err = unfilled(spelt(node), "what the shell works out")
+		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp:
 			text := spelt(node)
 			for inner := range syntax.Preorder(node) { // arithmetic needs no $
 				if word, ok := inner.(*syntax.Lit); ok {
