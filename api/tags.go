@@ -16,6 +16,8 @@ const (
 	PacksTag = ownTag + "packs"
 	// SafeguardsTag is on those of release 0.6 and later. A task that an older pilot would run differently asks for it.
 	SafeguardsTag = ownTag + "safeguards"
+	// NightsTag is likewise on those of release 0.7 and later.
+	NightsTag = ownTag + "nights"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
 
@@ -25,7 +27,7 @@ const (
 )
 
 // BuildTags are on every pilot of this build, whatever its machine.
-func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag} }
+func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag} }
 
 // IsBuildTag reports whether a tag is one of those.
 func IsBuildTag(tag string) bool { return slices.Contains(BuildTags(), tag) }
@@ -53,5 +55,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, NightsTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
 }

@@ -6,10 +6,10 @@ import (
 )
 
 // Release is the number of the release that this build is, or leads up to.
-const Release = "0.6.0"
+const Release = "0.7.0"
 
 // Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
-const Vocabulary = 8
+const Vocabulary = 9
 
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {

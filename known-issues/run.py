@@ -44,9 +44,9 @@ def bug(script: Path) -> str:
 
 
 def listed() -> set[str]:
-    """Return the numbers under the README's "Known issues"."""
-    section = (HERE.parent / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
-    return set(re.findall(r"^\| (\d+) \|", section, re.MULTILINE))
+    """Return the numbers on the page of known issues."""
+    page = (HERE.parent / "docs/known-issues.md").read_text()
+    return set(re.findall(r"^\| (\d+) \|", page, re.MULTILINE))
 
 
 def main() -> None:
@@ -56,7 +56,7 @@ def main() -> None:
     options = parser.parse_args()
     scripts = sorted(HERE.glob("[0-9]*"))
     if unlisted := {bug(script) for script in scripts} - listed():
-        sys.exit(f"the README's known issues lack {', '.join(sorted(unlisted))}")
+        sys.exit(f"docs/known-issues.md lacks {', '.join(sorted(unlisted))}")
     chosen = [script for script in scripts if bug(script) in options.bugs or not options.bugs]
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:

@@ -16,6 +16,7 @@ const (
 	Trimming              // Command.trim_tombstones
 	OldUsage              // Command.archive_usage
 	Safeguards            // all that past05 names, and what the catalogue and the registry have gained since release 0.5
+	Nights                // all that past06 names, and what the catalogue and the registry have gained since release 0.6
 )
 
 // Needed is the last addition that a member must know to open the records at all.
@@ -23,6 +24,8 @@ func (q *Queue) Needed() uint32 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	switch q.counters.GetVersion() {
+	case formatPast06:
+		return Nights
 	case formatPast05:
 		return Safeguards
 	case formatPast04:
@@ -58,9 +61,16 @@ func (c *Command) past05() bool {
 		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0
 }
 
+// past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
+func (c *Command) past06() bool {
+	return false
+}
+
 // format is the oldest format of the records that can hold what c leaves.
 func (c *Command) format() uint32 {
 	switch {
+	case c.past06():
+		return formatPast06
 	case c.past05():
 		return formatPast05
 	case c.past04():

@@ -26,6 +26,7 @@ const (
 	// formatPast04 is that of the records once a command has been applied that release 0.4 would not have. That release refuses them.
 	formatPast04 = 2
 	formatPast05 = 3 // likewise for release 0.5
+	formatPast06 = 4 // and 0.6
 )
 
 // A Queue is the machine.
@@ -59,8 +60,8 @@ type Result struct {
 // Encode marshals a command for the log.
 func Encode(c *Command) ([]byte, error) {
 	c.Version = version
-	if c.past05() {
-		c.Version = formatPast05
+	if format := c.format(); format >= formatPast05 {
+		c.Version = format
 	}
 	return proto.Marshal(c)
 }
@@ -90,7 +91,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	if err := proto.Unmarshal(cmd, &c); err != nil {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
-	if c.GetVersion() != version && c.GetVersion() != formatPast05 || c.GetKind() == nil {
+	if v := c.GetVersion(); v != version && v != formatPast05 && v != formatPast06 || c.GetKind() == nil {
 		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: upgrade tess", c.GetVersion())
 	}
 	q.mu.Lock()
@@ -169,8 +170,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v < version || v > formatPast05 {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast05)
+	if v := q.counters.GetVersion(); v < version || v > formatPast06 {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast06)
 	}
 	for _, by := range []By{BySite, ByUser, ByGroup} {
 		err := record.Each(r, accountKeys(by), accountKeys(by).End(), func(_ record.Key, a *Account) (bool, error) {
