@@ -150,6 +150,105 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_api_pilot_proto_rawDescGZIP(), []int{1}
 }
 
+// Cause is why an attempt ended without finishing. Code judges by it, and a reason is only for people.
+// Each goes with the one Outcome that is named here, and package retry has a rule for each.
+type Cause int32
+
+const (
+	Cause_CAUSE_UNSPECIFIED       Cause = 0  // it finished or still runs, or its outcome says all, or it is from before release 0.7
+	Cause_CAUSE_MACHINE           Cause = 1  // SYSTEM_FAULT: its disk is full or failing, or it lacks what it offered
+	Cause_CAUSE_UNEXPLAINED       Cause = 2  // SYSTEM_FAULT: the machine's or the job's, and other attempts will tell
+	Cause_CAUSE_GRID              Cause = 3  // SYSTEM_FAULT: a cache's, a store's, or that of the way to them
+	Cause_CAUSE_OUT_OF_REACH      Cause = 4  // SYSTEM_FAULT: servers that are up may have its save or its parts, and its pilot cannot reach them
+	Cause_CAUSE_NO_STORES         Cause = 5  // SYSTEM_FAULT: its pilot reached no store that could take its output
+	Cause_CAUSE_PASSED_ON         Cause = 6  // SYSTEM_FAULT: steps failed on its last try, and another machine is to confirm that
+	Cause_CAUSE_SPARED            Cause = 7  // SYSTEM_FAULT: its last try ran out of time, where the job had failed in good time elsewhere
+	Cause_CAUSE_STARVED           Cause = 8  // STOPPED: it gave up its slot, since an input did not come
+	Cause_CAUSE_NO_SOFTWARE       Cause = 9  // STOPPED: likewise for its sent files, software or image
+	Cause_CAUSE_SAVE_TOO_LARGE    Cause = 10 // STOPPED: it was stopped while its saves were too large to keep
+	Cause_CAUSE_STOPPED           Cause = 11 // STOPPED: cancelled, held or displaced
+	Cause_CAUSE_PROGRAM           Cause = 12 // FAILED
+	Cause_CAUSE_OUT_OF_MEMORY     Cause = 13 // this and the rest go with the outcomes of the same names
+	Cause_CAUSE_OUT_OF_TIME       Cause = 14
+	Cause_CAUSE_OUT_OF_DISK       Cause = 15
+	Cause_CAUSE_RECLAIMED         Cause = 16
+	Cause_CAUSE_INPUT_UNAVAILABLE Cause = 17
+	Cause_CAUSE_LOST              Cause = 18
+)
+
+// Enum value maps for Cause.
+var (
+	Cause_name = map[int32]string{
+		0:  "CAUSE_UNSPECIFIED",
+		1:  "CAUSE_MACHINE",
+		2:  "CAUSE_UNEXPLAINED",
+		3:  "CAUSE_GRID",
+		4:  "CAUSE_OUT_OF_REACH",
+		5:  "CAUSE_NO_STORES",
+		6:  "CAUSE_PASSED_ON",
+		7:  "CAUSE_SPARED",
+		8:  "CAUSE_STARVED",
+		9:  "CAUSE_NO_SOFTWARE",
+		10: "CAUSE_SAVE_TOO_LARGE",
+		11: "CAUSE_STOPPED",
+		12: "CAUSE_PROGRAM",
+		13: "CAUSE_OUT_OF_MEMORY",
+		14: "CAUSE_OUT_OF_TIME",
+		15: "CAUSE_OUT_OF_DISK",
+		16: "CAUSE_RECLAIMED",
+		17: "CAUSE_INPUT_UNAVAILABLE",
+		18: "CAUSE_LOST",
+	}
+	Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED":       0,
+		"CAUSE_MACHINE":           1,
+		"CAUSE_UNEXPLAINED":       2,
+		"CAUSE_GRID":              3,
+		"CAUSE_OUT_OF_REACH":      4,
+		"CAUSE_NO_STORES":         5,
+		"CAUSE_PASSED_ON":         6,
+		"CAUSE_SPARED":            7,
+		"CAUSE_STARVED":           8,
+		"CAUSE_NO_SOFTWARE":       9,
+		"CAUSE_SAVE_TOO_LARGE":    10,
+		"CAUSE_STOPPED":           11,
+		"CAUSE_PROGRAM":           12,
+		"CAUSE_OUT_OF_MEMORY":     13,
+		"CAUSE_OUT_OF_TIME":       14,
+		"CAUSE_OUT_OF_DISK":       15,
+		"CAUSE_RECLAIMED":         16,
+		"CAUSE_INPUT_UNAVAILABLE": 17,
+		"CAUSE_LOST":              18,
+	}
+)
+
+func (x Cause) Enum() *Cause {
+	p := new(Cause)
+	*p = x
+	return p
+}
+
+func (x Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_pilot_proto_enumTypes[2].Descriptor()
+}
+
+func (Cause) Type() protoreflect.EnumType {
+	return &file_api_pilot_proto_enumTypes[2]
+}
+
+func (x Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Cause.Descriptor instead.
+func (Cause) EnumDescriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+}
+
 type Fault int32
 
 const (
@@ -183,11 +282,11 @@ func (x Fault) String() string {
 }
 
 func (Fault) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[2].Descriptor()
+	return file_api_pilot_proto_enumTypes[3].Descriptor()
 }
 
 func (Fault) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[2]
+	return &file_api_pilot_proto_enumTypes[3]
 }
 
 func (x Fault) Number() protoreflect.EnumNumber {
@@ -196,7 +295,7 @@ func (x Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault.Descriptor instead.
 func (Fault) EnumDescriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+	return file_api_pilot_proto_rawDescGZIP(), []int{3}
 }
 
 type Held_Phase int32
@@ -235,11 +334,11 @@ func (x Held_Phase) String() string {
 }
 
 func (Held_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[3].Descriptor()
+	return file_api_pilot_proto_enumTypes[4].Descriptor()
 }
 
 func (Held_Phase) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[3]
+	return &file_api_pilot_proto_enumTypes[4]
 }
 
 func (x Held_Phase) Number() protoreflect.EnumNumber {
@@ -603,6 +702,7 @@ type Usage struct {
 	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`                  // of the job: the first that it has not finished, earlier attempts' saves included
 	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                     // if set, it has given up this step and all later ones, and will not merge
 	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`               // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
+	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"`    // with unsaved: no cache or store would ever take a save of its size
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -742,10 +842,18 @@ func (x *Usage) GetFailedEnd() uint32 {
 	return 0
 }
 
+func (x *Usage) GetSaveTooLarge() bool {
+	if x != nil {
+		return x.SaveTooLarge
+	}
+	return false
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Outcome       Outcome                `protobuf:"varint,2,opt,name=outcome,proto3,enum=tess.v1.Outcome" json:"outcome,omitempty"`
+	Cause         Cause                  `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"`
 	Stored        *Stored                `protobuf:"bytes,3,opt,name=stored,proto3" json:"stored,omitempty"` // outputs, stdout and stderr; for a failure only the last two
 	ExitCode      int32                  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
@@ -800,6 +908,13 @@ func (x *Report) GetOutcome() Outcome {
 		return x.Outcome
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *Report) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
 }
 
 func (x *Report) GetStored() *Stored {
@@ -2396,7 +2511,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xcc\x03\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xf2\x03\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2417,10 +2532,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
 	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
 	"\n" +
-	"failed_end\x18\x16 \x01(\rR\tfailedEndJ\x04\b\a\x10\b\"\xf0\x02\n" +
+	"failed_end\x18\x16 \x01(\rR\tfailedEnd\x12$\n" +
+	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLargeJ\x04\b\a\x10\b\"\x96\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
-	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
+	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\x12'\n" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
@@ -2579,7 +2696,30 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
 	"\x12\x16\n" +
-	"\x12OUTCOME_PIECE_DONE\x10\v*H\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v*\x9f\x03\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rCAUSE_MACHINE\x10\x01\x12\x15\n" +
+	"\x11CAUSE_UNEXPLAINED\x10\x02\x12\x0e\n" +
+	"\n" +
+	"CAUSE_GRID\x10\x03\x12\x16\n" +
+	"\x12CAUSE_OUT_OF_REACH\x10\x04\x12\x13\n" +
+	"\x0fCAUSE_NO_STORES\x10\x05\x12\x13\n" +
+	"\x0fCAUSE_PASSED_ON\x10\x06\x12\x10\n" +
+	"\fCAUSE_SPARED\x10\a\x12\x11\n" +
+	"\rCAUSE_STARVED\x10\b\x12\x15\n" +
+	"\x11CAUSE_NO_SOFTWARE\x10\t\x12\x18\n" +
+	"\x14CAUSE_SAVE_TOO_LARGE\x10\n" +
+	"\x12\x11\n" +
+	"\rCAUSE_STOPPED\x10\v\x12\x11\n" +
+	"\rCAUSE_PROGRAM\x10\f\x12\x17\n" +
+	"\x13CAUSE_OUT_OF_MEMORY\x10\r\x12\x15\n" +
+	"\x11CAUSE_OUT_OF_TIME\x10\x0e\x12\x15\n" +
+	"\x11CAUSE_OUT_OF_DISK\x10\x0f\x12\x13\n" +
+	"\x0fCAUSE_RECLAIMED\x10\x10\x12\x1b\n" +
+	"\x17CAUSE_INPUT_UNAVAILABLE\x10\x11\x12\x0e\n" +
+	"\n" +
+	"CAUSE_LOST\x10\x12*H\n" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +
@@ -2600,115 +2740,117 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 	return file_api_pilot_proto_rawDescData
 }
 
-var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
-	(Fault)(0),           // 2: tess.v1.Fault
-	(Held_Phase)(0),      // 3: tess.v1.Held.Phase
-	(*Machine)(nil),      // 4: tess.v1.Machine
-	(*SyncRequest)(nil),  // 5: tess.v1.SyncRequest
-	(*Held)(nil),         // 6: tess.v1.Held
-	(*Usage)(nil),        // 7: tess.v1.Usage
-	(*Report)(nil),       // 8: tess.v1.Report
-	(*Skipped)(nil),      // 9: tess.v1.Skipped
-	(*Part)(nil),         // 10: tess.v1.Part
-	(*Piece)(nil),        // 11: tess.v1.Piece
-	(*Nodes)(nil),        // 12: tess.v1.Nodes
-	(*Trim)(nil),         // 13: tess.v1.Trim
-	(*SyncResponse)(nil), // 14: tess.v1.SyncResponse
-	(*Binding)(nil),      // 15: tess.v1.Binding
-	(*Confirmed)(nil),    // 16: tess.v1.Confirmed
-	(*StepRange)(nil),    // 17: tess.v1.StepRange
-	(*Shown)(nil),        // 18: tess.v1.Shown
-	(*Resume)(nil),       // 19: tess.v1.Resume
-	(*PushRequest)(nil),  // 20: tess.v1.PushRequest
-	(*Hangup)(nil),       // 21: tess.v1.Hangup
-	(*Ask)(nil),          // 22: tess.v1.Ask
-	(*PushResponse)(nil), // 23: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 24: tess.v1.PullRequest
-	(*PullResponse)(nil), // 25: tess.v1.PullResponse
-	(*Answer)(nil),       // 26: tess.v1.Answer
-	(*LineCall)(nil),     // 27: tess.v1.LineCall
-	(*LineReply)(nil),    // 28: tess.v1.LineReply
-	nil,                  // 29: tess.v1.Piece.CachesEntry
-	nil,                  // 30: tess.v1.Binding.LabelsEntry
-	nil,                  // 31: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 32: tess.v1.Resources
-	(*Peeked)(nil),       // 33: tess.v1.Peeked
-	(*AttemptID)(nil),    // 34: tess.v1.AttemptID
-	(*Stored)(nil),       // 35: tess.v1.Stored
-	(*Node)(nil),         // 36: tess.v1.Node
-	(*Directory)(nil),    // 37: tess.v1.Directory
-	(*Peek)(nil),         // 38: tess.v1.Peek
-	(*Program)(nil),      // 39: tess.v1.Program
-	(*Needs)(nil),        // 40: tess.v1.Needs
-	(*Input)(nil),        // 41: tess.v1.Input
-	(*Claims)(nil),       // 42: tess.v1.Claims
+	(Cause)(0),           // 2: tess.v1.Cause
+	(Fault)(0),           // 3: tess.v1.Fault
+	(Held_Phase)(0),      // 4: tess.v1.Held.Phase
+	(*Machine)(nil),      // 5: tess.v1.Machine
+	(*SyncRequest)(nil),  // 6: tess.v1.SyncRequest
+	(*Held)(nil),         // 7: tess.v1.Held
+	(*Usage)(nil),        // 8: tess.v1.Usage
+	(*Report)(nil),       // 9: tess.v1.Report
+	(*Skipped)(nil),      // 10: tess.v1.Skipped
+	(*Part)(nil),         // 11: tess.v1.Part
+	(*Piece)(nil),        // 12: tess.v1.Piece
+	(*Nodes)(nil),        // 13: tess.v1.Nodes
+	(*Trim)(nil),         // 14: tess.v1.Trim
+	(*SyncResponse)(nil), // 15: tess.v1.SyncResponse
+	(*Binding)(nil),      // 16: tess.v1.Binding
+	(*Confirmed)(nil),    // 17: tess.v1.Confirmed
+	(*StepRange)(nil),    // 18: tess.v1.StepRange
+	(*Shown)(nil),        // 19: tess.v1.Shown
+	(*Resume)(nil),       // 20: tess.v1.Resume
+	(*PushRequest)(nil),  // 21: tess.v1.PushRequest
+	(*Hangup)(nil),       // 22: tess.v1.Hangup
+	(*Ask)(nil),          // 23: tess.v1.Ask
+	(*PushResponse)(nil), // 24: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 25: tess.v1.PullRequest
+	(*PullResponse)(nil), // 26: tess.v1.PullResponse
+	(*Answer)(nil),       // 27: tess.v1.Answer
+	(*LineCall)(nil),     // 28: tess.v1.LineCall
+	(*LineReply)(nil),    // 29: tess.v1.LineReply
+	nil,                  // 30: tess.v1.Piece.CachesEntry
+	nil,                  // 31: tess.v1.Binding.LabelsEntry
+	nil,                  // 32: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 33: tess.v1.Resources
+	(*Peeked)(nil),       // 34: tess.v1.Peeked
+	(*AttemptID)(nil),    // 35: tess.v1.AttemptID
+	(*Stored)(nil),       // 36: tess.v1.Stored
+	(*Node)(nil),         // 37: tess.v1.Node
+	(*Directory)(nil),    // 38: tess.v1.Directory
+	(*Peek)(nil),         // 39: tess.v1.Peek
+	(*Program)(nil),      // 40: tess.v1.Program
+	(*Needs)(nil),        // 41: tess.v1.Needs
+	(*Input)(nil),        // 42: tess.v1.Input
+	(*Claims)(nil),       // 43: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	32, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
-	4,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
-	6,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	8,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	33, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	33, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
+	7,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
+	9,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	34, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
-	34, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	3,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	7,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	34, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	35, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	4,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	8,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	35, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 10: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	35, // 11: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	7,  // 12: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	2,  // 13: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	10, // 14: tess.v1.Report.part:type_name -> tess.v1.Part
-	9,  // 15: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	29, // 16: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	10, // 17: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	36, // 18: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	34, // 19: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	15, // 20: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	34, // 21: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	34, // 22: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	34, // 23: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	37, // 24: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	34, // 25: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	38, // 26: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	13, // 27: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	34, // 28: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	39, // 29: tess.v1.Binding.program:type_name -> tess.v1.Program
-	40, // 30: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	41, // 31: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	41, // 32: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	19, // 33: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	30, // 34: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	41, // 35: tess.v1.Binding.image:type_name -> tess.v1.Input
-	18, // 36: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	11, // 37: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	16, // 38: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	17, // 39: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	41, // 40: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	31, // 41: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	36, // 42: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	22, // 43: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	21, // 44: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	42, // 45: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	5,  // 46: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	26, // 47: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	14, // 48: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	5,  // 49: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	14, // 50: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	12, // 51: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	20, // 52: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	24, // 53: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	23, // 54: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	25, // 55: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	54, // [54:56] is the sub-list for method output_type
-	52, // [52:54] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	2,  // 11: tess.v1.Report.cause:type_name -> tess.v1.Cause
+	36, // 12: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	8,  // 13: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	3,  // 14: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	11, // 15: tess.v1.Report.part:type_name -> tess.v1.Part
+	10, // 16: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	30, // 17: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	11, // 18: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	37, // 19: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	35, // 20: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	16, // 21: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	35, // 22: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	35, // 23: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	35, // 24: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	38, // 25: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	35, // 26: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	39, // 27: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	14, // 28: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	35, // 29: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	40, // 30: tess.v1.Binding.program:type_name -> tess.v1.Program
+	41, // 31: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	42, // 32: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	42, // 33: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	20, // 34: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	31, // 35: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	42, // 36: tess.v1.Binding.image:type_name -> tess.v1.Input
+	19, // 37: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	12, // 38: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	17, // 39: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	18, // 40: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	42, // 41: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	32, // 42: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	37, // 43: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	23, // 44: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	22, // 45: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	43, // 46: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 47: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	27, // 48: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	15, // 49: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 50: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	15, // 51: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	13, // 52: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	21, // 53: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	25, // 54: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	24, // 55: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	26, // 56: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	55, // [55:57] is the sub-list for method output_type
+	53, // [53:55] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2725,7 +2867,7 @@ func file_api_pilot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,

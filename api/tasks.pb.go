@@ -1956,6 +1956,7 @@ type Attempt struct {
 	Stored        *Stored                `protobuf:"bytes,12,opt,name=stored,proto3" json:"stored,omitempty"`                   // without receipts
 	EndStep       uint32                 `protobuf:"varint,20,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"` // if it runs a piece of the job: the steps from id.piece up to this one; a merge has none
 	Steps         uint32                 `protobuf:"varint,21,opt,name=steps,proto3" json:"steps,omitempty"`                    // of the job, if end_step is set
+	Cause         Cause                  `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"` // unset if it finished or runs, and in some that the grid itself or an earlier release ended
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2086,6 +2087,13 @@ func (x *Attempt) GetSteps() uint32 {
 		return x.Steps
 	}
 	return 0
+}
+
+func (x *Attempt) GetCause() Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Cause_CAUSE_UNSPECIFIED
 }
 
 type ShowRequest struct {
@@ -4496,7 +4504,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x03\n" +
 	"\aAttempt\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -4513,7 +4521,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12'\n" +
 	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x19\n" +
 	"\bend_step\x18\x14 \x01(\rR\aendStep\x12\x14\n" +
-	"\x05steps\x18\x15 \x01(\rR\x05steps\"!\n" +
+	"\x05steps\x18\x15 \x01(\rR\x05steps\x12$\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"!\n" +
 	"\vShowRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\"\x8b\x02\n" +
 	"\fShowResponse\x12+\n" +
@@ -4815,8 +4824,9 @@ var file_api_tasks_proto_goTypes = []any{
 	(*AttemptID)(nil),            // 74: tess.v1.AttemptID
 	(Outcome)(0),                 // 75: tess.v1.Outcome
 	(*Usage)(nil),                // 76: tess.v1.Usage
-	(*File)(nil),                 // 77: tess.v1.File
-	(*Input)(nil),                // 78: tess.v1.Input
+	(Cause)(0),                   // 77: tess.v1.Cause
+	(*File)(nil),                 // 78: tess.v1.File
+	(*Input)(nil),                // 79: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
 	67, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
@@ -4854,89 +4864,90 @@ var file_api_tasks_proto_depIdxs = []int32{
 	75, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
 	76, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
 	69, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	17, // 35: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 36: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,  // 37: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	71, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	26, // 39: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	27, // 40: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	28, // 41: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	68, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 43: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	35, // 44: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	38, // 45: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	74, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	77, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	77, // 49: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	77, // 50: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	64, // 51: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	77, // 52: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	77, // 53: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	40, // 54: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	40, // 55: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	65, // 56: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	77, // 57: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	78, // 58: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	73, // 59: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	66, // 60: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	74, // 61: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	74, // 62: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	4,  // 63: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 64: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 65: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 66: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 67: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 68: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 69: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 70: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 71: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 72: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 73: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	29, // 74: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	31, // 75: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	33, // 76: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	36, // 77: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	39, // 78: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	41, // 79: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44, // 80: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	42, // 81: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	46, // 82: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	48, // 83: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	50, // 84: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	52, // 85: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	56, // 86: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	54, // 87: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 88: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 89: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 90: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 91: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 92: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 93: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 94: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 95: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 96: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 97: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 98: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 99: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 100: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 101: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 102: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 103: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 104: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	45, // 105: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	43, // 106: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	47, // 107: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	49, // 108: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	51, // 109: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	53, // 110: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	57, // 111: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	55, // 112: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	88, // [88:113] is the sub-list for method output_type
-	63, // [63:88] is the sub-list for method input_type
-	63, // [63:63] is the sub-list for extension type_name
-	63, // [63:63] is the sub-list for extension extendee
-	0,  // [0:63] is the sub-list for field type_name
+	77, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	17, // 36: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,  // 37: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	3,  // 38: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	71, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	26, // 40: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	27, // 41: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	28, // 42: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	68, // 43: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 44: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	35, // 45: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	38, // 46: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	74, // 47: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	78, // 48: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 49: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	78, // 50: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	78, // 51: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	64, // 52: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	78, // 53: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	78, // 54: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	40, // 55: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	40, // 56: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	65, // 57: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	78, // 58: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	79, // 59: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	73, // 60: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	66, // 61: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	74, // 62: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	74, // 63: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	4,  // 64: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 65: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 66: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 67: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 68: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 69: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 70: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 71: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 72: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 73: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 74: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	29, // 75: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	31, // 76: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	33, // 77: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	36, // 78: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	39, // 79: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	41, // 80: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	44, // 81: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	42, // 82: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	46, // 83: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	48, // 84: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	50, // 85: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	52, // 86: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	56, // 87: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	54, // 88: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 89: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 90: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 91: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 92: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 93: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 94: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 95: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 96: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 97: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 98: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 99: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 100: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 101: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 102: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 103: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 104: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 105: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	45, // 106: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	43, // 107: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	47, // 108: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	49, // 109: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	51, // 110: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	53, // 111: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	57, // 112: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	55, // 113: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	89, // [89:114] is the sub-list for method output_type
+	64, // [64:89] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
