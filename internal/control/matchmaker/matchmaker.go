@@ -12,6 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -101,9 +102,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
-	path, h = users.Replicas()
+	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
-	stranded := &userapi.Stranded{Service: users}
+	stranded := &datasets.Stranded{Service: users.Datasets}
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem}
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)

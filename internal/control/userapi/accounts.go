@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -24,7 +25,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 	if to < req.GetFromMs() {
 		return nil, invalid("the period ends before it begins")
 	}
-	return browse(ctx, svc, func(r pebble.Reader) (*api.UsageResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.UsageResponse, error) {
 		rows, err := svc.Archive.Usage(ctx, r, by, queue.Period{FromMs: req.GetFromMs(), ToMs: to})
 		return &api.UsageResponse{Rows: rows}, err
 	})
@@ -34,7 +35,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsResponse, error) {
 	caller := auth.Caller(ctx)
 	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), time.Now().UnixMilli())
-	if !isAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
+	if !frontend.IsAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
 		return nil, record.Refuse(record.ErrDenied, "only an admin, or a site for its own hosts, may see whose jobs ran on a host")
 	}
 	if req.GetSite() == "" || req.GetHost() == "" {
@@ -42,8 +43,8 @@ func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.Vi
 	}
 	// Live ones first: one that ends in between is then found twice, rather than missed.
 	live := svc.Queue.LiveVisits(req)
-	return browse(ctx, svc, func(r pebble.Reader) (*api.VisitsResponse, error) {
-		ended, err := svc.Archive.Visits(ctx, r, req, largestPage)
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.VisitsResponse, error) {
+		ended, err := svc.Archive.Visits(ctx, r, req, frontend.LargestPage)
 		visits := slices.Concat(ended, live)
 		order := func(a, b *api.Visit) int {
 			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))
@@ -51,6 +52,6 @@ func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.Vi
 		// Of an attempt's visits the one that ends last is kept.
 		slices.SortFunc(visits, func(a, b *api.Visit) int { return cmp.Or(order(a, b), cmp.Compare(b.GetEndedMs(), a.GetEndedMs())) })
 		visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
-		return &api.VisitsResponse{Visits: visits, Truncated: len(ended) == largestPage}, err
+		return &api.VisitsResponse{Visits: visits, Truncated: len(ended) == frontend.LargestPage}, err
 	})
 }

@@ -48,14 +48,8 @@ func (svc *Service) runTimers(ctx context.Context) {
 		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) {
 			swept = time.Now()
 			// A leader that was frozen does not count that time either.
-			svc.note(ctx, "run the queue's timers", svc.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))
+			svc.front.Note(ctx, "run the queue's timers", svc.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))
 		}
-	}
-}
-
-func (svc *Service) note(ctx context.Context, what string, err error) {
-	if err != nil && ctx.Err() == nil {
-		svc.Node.Log.Warn("could not "+what+"; will try again", "error", err)
 	}
 }
 
@@ -65,7 +59,7 @@ func (svc *Service) sweep(ctx context.Context, maxWait, elapsed time.Duration) e
 	for ; ; elapsed = 0 {
 		sweep := &queue.Sweep{MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}
 		sweep.TimesHolds = len(svc.Queue.Awaiting()) > 0 && svc.Known(queue.Safeguards)
-		if result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
+		if result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
 			return err
 		}
 	}
@@ -107,7 +101,7 @@ func (svc *Service) growTrees(ctx context.Context) {
 		}
 		for _, task := range svc.trees.take() {
 			if err := svc.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
-				svc.note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
+				svc.front.Note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
 			}
 		}
 	}
@@ -146,7 +140,7 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 			} else if err != nil {
 				return err
 			}
-			_, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Unblock{Unblock: u}})
+			_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Unblock{Unblock: u}})
 			return err
 		})
 	}

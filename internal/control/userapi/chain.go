@@ -16,6 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
@@ -145,8 +146,8 @@ func (svc *Service) fetchSources(ctx context.Context, sources []*results, patter
 			slices.SortStableFunc(o.files, func(a, b *api.File) int { return api.CompareOutputs(a.GetPath(), b.GetPath()) })
 			files = append(files, o.files...)
 		}
-		if len(files) > maxListed {
-			return nil, invalid("a task may run over at most %d outputs of others", maxListed)
+		if len(files) > datasets.MaxListed {
+			return nil, invalid("a task may run over at most %d outputs of others", datasets.MaxListed)
 		}
 	}
 	return files, nil

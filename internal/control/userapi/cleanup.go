@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 )
 
@@ -16,27 +17,27 @@ func (svc *Service) cleanUp(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		svc.note(ctx, "free the uploads that no dataset holds", svc.abandonStrays(ctx))
+		svc.front.Note(ctx, "free the uploads that no dataset holds", svc.abandonStrays(ctx))
 		if svc.Known(queue.Chains) {
-			svc.note(ctx, "drop the entries of removed files", svc.forgetUnnamed(ctx))
+			svc.front.Note(ctx, "drop the entries of removed files", svc.forgetUnnamed(ctx))
 		}
 	}
 }
 
 // abandonStrays frees the uploads of requests that never came to an end, as when a leader and then the client died.
 func (svc *Service) abandonStrays(ctx context.Context) error {
-	strays, err := browse(ctx, svc, queue.Strays)
+	strays, err := frontend.Browse(ctx, svc.front, queue.Strays)
 	for i := 0; i < len(strays) && err == nil; i++ {
-		err = svc.abandon(ctx, strays[i])
+		err = svc.front.Abandon(ctx, strays[i])
 	}
 	return err
 }
 
 func (svc *Service) forgetUnnamed(ctx context.Context) error {
-	objects, err := browse(ctx, svc, queue.Unnamed)
+	objects, err := frontend.Browse(ctx, svc.front, queue.Unnamed)
 	for len(objects) > 0 && err == nil {
 		var result catalog.Result
-		result, err = svc.proposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Forget{Forget: &catalog.Forget{Objects: objects[0]}}})
+		result, err = svc.front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Forget{Forget: &catalog.Forget{Objects: objects[0]}}})
 		if !result.More {
 			objects = objects[1:]
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -27,8 +28,8 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	if len(req.GetJobs()) > maxNamedJobs {
 		return nil, invalid("a request may name at most %d jobs", maxNamedJobs)
 	}
-	if len(req.GetKey()) > maxKey {
-		return nil, invalid("a key may have at most %d bytes", maxKey)
+	if len(req.GetKey()) > frontend.MaxKey {
+		return nil, invalid("a key may have at most %d bytes", frontend.MaxKey)
 	}
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
@@ -43,7 +44,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		defer unlock()
 	}
 	var warnings []string
-	earlier, err := read(ctx, svc, func(r pebble.Reader) (*api.ControlResponse, error) {
+	earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ControlResponse, error) {
 		if changed, found, err := c.Repeats(r); found || err != nil {
 			return &api.ControlResponse{Changed: changed}, err
 		}
@@ -54,7 +55,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			return nil, err
 		}
 		v := chain[0]
-		if !mayControl(caller, v.Info.GetUser()) {
+		if !frontend.MayControl(caller, v.Info.GetUser()) {
 			return nil, record.Refuse(record.ErrDenied, "task %d is another user's", v.ID)
 		}
 		for _, job := range req.GetJobs() {
@@ -86,7 +87,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		}
 		defer unlock()
 	}
-	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
+	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
 }
 

@@ -23,7 +23,7 @@ func (svc *Service) checkUncut(ctx context.Context, o *output, f parcel.File) er
 	}
 	object := o.stored.GetObject()
 	cut, err := svc.cutLogs.verdict(ctx, string(o.stored.GetManifestHash())+object+f.Name, func(ctx context.Context) (bool, error) {
-		return findCut(ctx, svc.stores, svc.readCapability(object), o, f)
+		return findCut(ctx, svc.stores, svc.front.ReadCapability(object), o, f)
 	})
 	if err != nil || !cut {
 		return err

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -111,7 +112,7 @@ func (svc *Service) mergesBehind(ctx context.Context, r pebble.Reader, task, ret
 	}
 	for _, id := range svc.Queue.Waiters(task) {
 		v, err := queue.Read(r, id)
-		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
+		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || !frontend.MayControl(auth.Caller(ctx), v.Info.GetUser())) {
 			continue
 		} else if err != nil {
 			return nil, err

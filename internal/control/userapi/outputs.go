@@ -14,6 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/datasets"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
@@ -56,10 +58,10 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted string, pick func(o *output, name string) bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(storeCalls)
-	budget := &matchBudget{now: time.Now}
+	budget := frontend.NewMatchBudget()
 	for _, o := range outputs {
 		group.Go(func() error {
-			manifest, err := svc.stores.Manifest(ctx, svc.readCapability(o.stored.GetObject()), o.stored)
+			manifest, err := svc.stores.Manifest(ctx, svc.front.ReadCapability(o.stored.GetObject()), o.stored)
 			if errors.Is(err, storeclient.ErrGone) {
 				return record.Refuse(record.ErrTooEarly, "the outputs of job %s are gone", o.name)
 			} else if err != nil {
@@ -68,7 +70,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 			var names []string
 			for _, f := range manifest.Files {
 				names = append(names, f.Name)
-				if picked, err := budget.match(ctx, func() bool { return pick(o, f.Name) }); err != nil {
+				if picked, err := budget.Match(ctx, func() bool { return pick(o, f.Name) }); err != nil {
 					return err
 				} else if !picked {
 					continue
@@ -129,8 +131,8 @@ func readResults(chain queue.Chain) (*results, error) {
 			return false, err
 		}
 		o.variant, all.outputs = uint32(all.variants.Of(plan)), append(all.outputs, o)
-		if len(all.outputs) > maxListed || len(all.variants.List) > maxVariants {
-			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
+		if len(all.outputs) > datasets.MaxListed || len(all.variants.List) > maxVariants {
+			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", datasets.MaxListed, maxVariants)
 		}
 		return true, nil
 	})
@@ -158,13 +160,32 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 	return err
 }
 
+// holdOutputs makes a listing of a task's outputs, which are not removed until release is called.
+func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest, l *datasets.Listing) (release func(), err error) {
+	unlock, err := svc.outputs.lock(ctx, req.GetFromTask())
+	if err != nil {
+		return nil, err
+	}
+	leave, err := svc.front.EnterLarge(ctx)
+	if err != nil {
+		unlock()
+		return nil, err
+	}
+	release = func() { leave(); unlock() }
+	if err := svc.listOutputs(ctx, req, l); err != nil {
+		release()
+		return nil, err
+	}
+	return release, nil
+}
+
 // listOutputs makes a listing of a task's outputs.
-func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *datasets.Listing) error {
 	task := req.GetFromTask()
 	if err := glob.Check(req.GetGlob()); err != nil {
 		return invalid("--glob %q: %v", req.GetGlob(), err)
 	}
-	all, err := read(ctx, svc, func(r pebble.Reader) (*results, error) {
+	all, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*results, error) {
 		if s, err := readOriginal(ctx, r, task); err != nil {
 			return nil, err
 		} else if s.GetState() != queue.Done {
@@ -175,18 +196,18 @@ func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest,
 			return nil, err
 		}
 		if !req.GetPrivate() {
-			l.seal.Groups = chain[0].Progress.GetReaders()
+			l.Seal.Groups = chain[0].Progress.GetReaders()
 		}
 		return readResults(chain)
 	})
 	if err != nil {
 		return err
 	}
-	l.seal.Restricted, l.seal.SourceTask, l.seal.Variants, l.seal.FailedJobs = true, task, all.variants.List, all.failed
+	l.Seal.Restricted, l.Seal.SourceTask, l.Seal.Variants, l.Seal.FailedJobs = true, task, all.variants.List, all.failed
 	err = svc.fetchMatches(ctx, all, req.GetGlob())
 	for _, o := range all.outputs {
 		for _, f := range o.files {
-			l.files, l.names, l.variants = append(l.files, f), append(l.names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.variants, o.variant)
+			l.Files, l.Names, l.Variants = append(l.Files, f), append(l.Names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.Variants, o.variant)
 		}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/platform/auth"
@@ -102,54 +103,20 @@ func (r *risk) warnings() (warnings []string) {
 	return warnings
 }
 
-// warmth adds up how much of some files each region holds.
-type warmth struct {
-	live  Live
-	files []uint64
-	sizes []int64
-	bytes map[string]int64
-}
-
-func (svc *Service) newWarmth() *warmth {
-	w := &warmth{live: svc.Live, bytes: map[string]int64{}}
-	for _, region := range svc.Directory().GetLayout().GetRegions() {
-		w.bytes[region.GetName()] = 0
-	}
-	return w
-}
-
-// add asks the dispatcher in chunks, so that it is never away from matching for long.
-func (w *warmth) add(ctx context.Context, file uint64, size int64) {
-	w.files, w.sizes = append(w.files, file), append(w.sizes, size)
-	if len(w.files) == 10_000 {
-		w.total(ctx)
-	}
-}
-
-func (w *warmth) total(ctx context.Context) map[string]int64 {
-	if len(w.files) > 0 && w.live != nil {
-		for region, bytes := range w.live.WarmBytes(ctx, w.files, w.sizes) {
-			w.bytes[region] += bytes
-		}
-	}
-	w.files, w.sizes = nil, nil
-	return w.bytes
-}
-
 // Plan implements api.TasksHandler.
 func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
 	frozen, err := split.Freeze(req.GetSpec())
 	if err != nil {
 		return nil, err
 	}
-	leave, err := svc.admission.enterLarge(ctx)
+	leave, err := svc.front.EnterLarge(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer leave()
-	return read(ctx, svc, func(r pebble.Reader) (*api.PlanResponse, error) {
+	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.PlanResponse, error) {
 		info := &queue.Info{User: auth.Caller(ctx).GetName(), Spec: frozen}
-		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, svc.newWarmth(), map[uint64]uint64{}
+		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, svc.Datasets.NewWarmth(), map[uint64]uint64{}
 		var first *queue.Plan
 		t := &draft{info: info, r: r, leave: leave}
 		emit := func(plan *queue.Plan) error {
@@ -167,7 +134,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 				if bit := uint64(1) << (file % 64); seen[file/64]&bit == 0 { // ids are dense
 					seen[file/64] |= bit
 					resp.Files, resp.Bytes = resp.GetFiles()+1, resp.GetBytes()+size
-					warmth.add(ctx, file, size)
+					warmth.Add(ctx, file, size)
 				}
 			}
 			resp.MostFiles, resp.MostBytes = max(resp.GetMostFiles(), uint32(len(plan.GetFiles()))), max(resp.GetMostBytes(), bytes)
@@ -176,7 +143,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		var outputs []*api.File // which have no ids yet, and are cold
 		var err error
 		if len(frozen.GetInputTasks()) > 0 {
-			warmth.live = nil
+			warmth.Live = nil
 			outputs, err = svc.rehearseSplit(ctx, t, emit)
 		} else {
 			err = splitTask(ctx, req.GetSpec(), t, emit)
@@ -187,7 +154,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		if err := svc.resolveSoftware(ctx, r, info); err != nil {
 			return nil, err
 		}
-		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)
+		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.Total(ctx)
 		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()
 		resp.Warnings = leftOutWarnings(ctx, r, t.inherited)
 		if _, _, err := svc.Queue.Room(info.GetUser(), resp.GetJobs(), svc.settings()); err != nil {

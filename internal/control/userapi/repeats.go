@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -45,11 +46,11 @@ func (svc *Service) identify(ctx context.Context, key string, request proto.Mess
 		if u == nil {
 			continue
 		}
-		if len(u.GetManifest().GetMembers()) != 1 || len(u.GetManifest().GetNote()) > maxKey {
+		if len(u.GetManifest().GetMembers()) != 1 || len(u.GetManifest().GetNote()) > frontend.MaxKey {
 			return nil, invalid("a bundle or an image must be an upload of one file")
 		}
-		if refusal := svc.checkUpload(u); refusal != nil {
-			earlier, err := read(ctx, svc, func(r pebble.Reader) (queue.Result, error) {
+		if refusal := svc.front.CheckUpload(u); refusal != nil {
+			earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (queue.Result, error) {
 				return queue.Earlier(r, auth.Caller(ctx).GetName(), key, digest)
 			})
 			if err != nil || !earlier.Repeat {
@@ -62,8 +63,8 @@ func (svc *Service) identify(ctx context.Context, key string, request proto.Mess
 
 // noteIntent lets Recall find a task by its client's digest.
 func (svc *Service) noteIntent(t *draft, intent []byte) error {
-	if len(intent) > maxKey {
-		return invalid("an intent may have at most %d bytes", maxKey)
+	if len(intent) > frontend.MaxKey {
+		return invalid("an intent may have at most %d bytes", frontend.MaxKey)
 	}
 	if len(intent) > 0 && svc.Known(queue.Safeguards) {
 		t.info.Intent = intent
@@ -112,7 +113,7 @@ func (svc *Service) Recall(ctx context.Context, req *api.RecallRequest) (*api.Su
 	if err != nil {
 		return nil, err
 	}
-	earlier, err := read(ctx, svc, func(r pebble.Reader) (queue.Result, error) {
+	earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (queue.Result, error) {
 		if digest == nil {
 			return queue.Intended(r, user, req.GetKey(), req.GetIntent())
 		}

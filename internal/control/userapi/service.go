@@ -1,28 +1,25 @@
-// Package userapi answers users, origins and stores on the leading matchmaker: the Tasks, Datasets, Software, Accounts and
-// Custody services.
+// Package userapi answers users, origins and stores on the leading matchmaker: the Tasks, Software, Accounts and Custody
+// services. It mounts the Datasets service too, which package datasets implements.
 //
 // It checks and plans a request from a snapshot, which may be stale, and leaves the decision to the log.
 package userapi
 
 import (
 	"context"
-	"errors"
 	"net/http"
-	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
-	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -37,8 +34,6 @@ type Live interface {
 	// WarmBytes says how much of the files each region holds.
 	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
 }
-
-var errUpgrading = errors.New("this must wait until every matchmaker has been upgraded")
 
 // Config names the parts that a service works with.
 type Config struct {
@@ -55,11 +50,9 @@ type Config struct {
 // A Service serves the API.
 type Service struct {
 	Config
-	origins    *http.Client
+	Datasets   *datasets.Service
+	front      *frontend.Server
 	stores     *storeclient.Client
-	admission  *admission
-	browsers   userLines
-	copies     copyTurns
 	settled    wakeups // by task
 	tombstoned wakeups
 	trees      *taskSet
@@ -72,14 +65,13 @@ type Service struct {
 // New returns a service, which must be given each leadership through Lead.
 func New(cfg Config) *Service {
 	n := cfg.Node
-	origins := n.Dialer.Bulk(api.Role_ROLE_ORIGIN)
-	origins.DisableKeepAlives = true
 	svc := &Service{
-		Config:    cfg,
-		origins:   dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
-		stores:    storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(),
+		Config: cfg,
+		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts}),
+		stores: storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
+		trees:  newTaskSet(), starts: newTaskSet(),
 	}
+	svc.Datasets = datasets.New(datasets.Config{Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings})
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
 		svc.settled.wake(news.Settled...)
@@ -95,53 +87,33 @@ func New(cfg Config) *Service {
 // Mount calls handle for each of the services' paths, with the roles that may use it.
 func (svc *Service) Mount(handle func(pattern string, h http.Handler, roles ...api.Role)) {
 	people := []api.Role{api.Role_ROLE_USER, api.Role_ROLE_ADMIN}
-	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(api.MaxRequest), connect.WithCompressMinBytes(4<<10),
-		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.keepRefusals), connect.UnaryInterceptorFunc(svc.wordErrors)),
-	)
+	options := svc.front.Options()
 	path, tasks := api.NewTasksHandler(svc, options)
-	handle(path, svc.admit(tasks), people...)
-	path, datasets := api.NewDatasetsHandler(svc, options)
-	handle(path, svc.admit(datasets), people...)
+	handle(path, svc.front.Admit(tasks), people...)
+	path, sets := api.NewDatasetsHandler(svc.Datasets, options)
+	handle(path, svc.front.Admit(sets), people...)
 	path, software := api.NewSoftwareHandler(svc, options)
-	handle(path, svc.admit(software), people...)
+	handle(path, svc.front.Admit(software), people...)
 	path, accounts := api.NewAccountsHandler(svc, options)
-	handle(path, svc.admit(accounts), append(people, api.Role_ROLE_SITE)...)
-	_, custody := api.NewCustodyHandler(svc, options)
-	handle(api.CustodySetHashProcedure, custody, api.Role_ROLE_ORIGIN)
-	handle(api.CustodyTombstonesProcedure, custody, api.Role_ROLE_STORE)
-	handle(api.CustodyEndedProcedure, custody, api.Role_ROLE_STORE, api.Role_ROLE_CACHE)
+	handle(path, svc.front.Admit(accounts), append(people, api.Role_ROLE_SITE)...)
+	_, keepers := api.NewCustodyHandler(custody{svc, svc.Datasets}, options)
+	handle(api.CustodySetHashProcedure, keepers, api.Role_ROLE_ORIGIN)
+	handle(api.CustodyTombstonesProcedure, keepers, api.Role_ROLE_STORE)
+	handle(api.CustodyEndedProcedure, keepers, api.Role_ROLE_STORE, api.Role_ROLE_CACHE)
 }
 
-func (svc *Service) wordErrors(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		resp, err := next(ctx, req)
-		if err != nil {
-			return nil, svc.wire(err)
-		}
-		return resp, nil
-	}
+// custody is one service on the wire, of which the datasets answer a part.
+type custody struct {
+	*Service
+	hashes
 }
 
-// wire gives an error the code that tells its receiver what to do. Whatever is not a refusal may be tried again.
-func (svc *Service) wire(err error) *connect.Error {
-	if errors.Is(err, record.ErrFull) || errors.Is(err, replica.ErrBusy) {
-		refusal := connect.NewError(connect.CodeResourceExhausted, err)
-		refusal.Meta().Set("Retry-After", svc.retryAfter())
-		return refusal
-	}
-	for kind, code := range map[error]connect.Code{
-		record.ErrInvalid: connect.CodeInvalidArgument, record.ErrNotFound: connect.CodeNotFound,
-		record.ErrDenied: connect.CodePermissionDenied, record.ErrConflict: connect.CodeAlreadyExists,
-		record.ErrTooEarly: connect.CodeFailedPrecondition,
-	} {
-		if errors.Is(err, kind) {
-			return connect.NewError(code, err)
-		}
-	}
-	return connect.NewError(connect.CodeUnavailable, err)
+type hashes interface {
+	SetHash(context.Context, *api.SetHashRequest) (*api.SetHashResponse, error)
 }
+
+// Disk returns the bytes that this matchmaker has free, and those below which it takes no new work.
+func (svc *Service) Disk() (free, wanted int64, err error) { return svc.front.Disk() }
 
 func invalid(format string, args ...any) error {
 	return record.Refuse(record.ErrInvalid, format, args...)
@@ -149,71 +121,8 @@ func invalid(format string, args ...any) error {
 
 func (svc *Service) settings() *api.Settings { return svc.Directory().GetLayout().GetSettings() }
 
-// read calls fn with a snapshot that has every acknowledged change.
-func read[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T, error)) (result T, err error) {
-	if err := svc.Log.Barrier(ctx); err != nil {
-		return result, err
-	}
-	err = svc.Log.View(func(r pebble.Reader) (err error) {
-		result, err = fn(r)
-		return err
-	})
-	return result, err
-}
-
-// browse is read for a listing that may be long. Those take turns, so that most cores are left for matching.
-func browse[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T, error)) (T, error) {
-	return read(ctx, svc, func(r pebble.Reader) (result T, err error) {
-		if err := svc.browsers.acquire(ctx, auth.Caller(ctx).GetName(), svc.admission.browsing); err != nil {
-			return result, err
-		}
-		defer svc.admission.browsing.Release(1)
-		return fn(r)
-	})
-}
-
-// settle waits for a command's outcome even if the caller hangs up, so that a lock held around it covers the command.
-func (svc *Service) settle(ctx context.Context, tag byte, cmd []byte) (any, error) {
-	applied, err := svc.Log.Submit(ctx, tag, cmd).Wait(context.WithoutCancel(ctx))
-	if errors.Is(err, replica.ErrTooLarge) {
-		err = invalid("the request is %v", err)
-	}
-	return applied, err
-}
-
-// propose logs a command of the queue. A refusal is an error.
-func (svc *Service) propose(ctx context.Context, c *queue.Command) (queue.Result, error) {
-	cmd, err := queue.Encode(c)
-	if err != nil {
-		return queue.Result{}, err
-	}
-	applied, err := svc.settle(ctx, queue.Tag, cmd)
-	result, _ := applied.(queue.Result)
-	return result, errors.Join(err, result.Err)
-}
-
-func (svc *Service) proposeCatalog(ctx context.Context, c *catalog.Command) (catalog.Result, error) {
-	cmd, err := catalog.Encode(c)
-	if err != nil {
-		return catalog.Result{}, err
-	}
-	applied, err := svc.settle(ctx, catalog.Tag, cmd)
-	result, _ := applied.(catalog.Result)
-	return result, errors.Join(err, result.Err)
-}
-
-func isAdmin(caller *api.Claims) bool { return caller.GetRole() == api.Role_ROLE_ADMIN }
-
-func mayControl(caller *api.Claims, owner string) bool {
-	return isAdmin(caller) || caller.GetName() == owner
-}
-
-func mayRead(caller *api.Claims, owner string, groups []string) bool {
-	return mayControl(caller, owner) || slices.ContainsFunc(caller.GetGroups(), func(g string) bool { return slices.Contains(groups, g) })
-}
-
 func checkReader(ctx context.Context, task uint64, p *queue.Progress) error {
-	if !mayRead(auth.Caller(ctx), p.GetUser(), p.GetReaders()) {
+	if !frontend.MayRead(auth.Caller(ctx), p.GetUser(), p.GetReaders()) {
 		return record.Refuse(record.ErrDenied, "task %d is another user's, and is not shared with a group of yours", task)
 	}
 	return nil

@@ -2,6 +2,7 @@ package userapi
 
 import (
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
@@ -14,7 +15,7 @@ func (svc *Service) checkSites(needs *api.Needs) error {
 				return invalid("there is no site %.100q: see `tess grid`", site)
 			}
 			if !svc.Known(queue.Pieces) {
-				return record.Refuse(record.ErrTooEarly, "--site: %v", errUpgrading)
+				return record.Refuse(record.ErrTooEarly, "--site: %v", frontend.ErrUpgrading)
 			}
 		}
 	}

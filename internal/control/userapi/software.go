@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
@@ -38,13 +39,13 @@ func readers(ctx context.Context, private bool) []string {
 // So a pack is offered only to its owner, and only for a tree with no more readers than it already has.
 func (svc *Service) FindPacks(ctx context.Context, req *api.FindPacksRequest) (*api.FindPacksResponse, error) {
 	if !svc.Known(queue.Packs) {
-		return nil, errUpgrading
+		return nil, frontend.ErrUpgrading
 	}
 	if len(req.GetSample()) > maxTreeSample {
 		return nil, invalid("a sample may have at most %d chunks", maxTreeSample)
 	}
 	wanted, groups := slices.Sorted(slices.Values(req.GetSample())), readers(ctx, req.GetPrivate())
-	return browse(ctx, svc, func(r pebble.Reader) (*api.FindPacksResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.FindPacksResponse, error) {
 		var found []*api.Stored
 		searched := 0
 		err := queue.EachPack(r, auth.Caller(ctx).GetName(), func(p *queue.Pack) bool {
@@ -57,7 +58,7 @@ func (svc *Service) FindPacks(ctx context.Context, req *api.FindPacksRequest) (*
 		})
 		resp := &api.FindPacksResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}
 		for _, stored := range worthOffering(found, req.GetPrivate()) {
-			resp.Packs = append(resp.Packs, &api.FoundPack{Stored: stored, Capability: svc.grantRead(ctx, stored.GetObject())})
+			resp.Packs = append(resp.Packs, &api.FoundPack{Stored: stored, Capability: svc.front.GrantRead(ctx, stored.GetObject())})
 		}
 		return resp, err
 	})
@@ -81,15 +82,15 @@ func (svc *Service) AddPack(ctx context.Context, req *api.AddPackRequest) (*api.
 	members := u.GetManifest().GetMembers()
 	switch {
 	case !svc.Known(queue.Packs):
-		return nil, errUpgrading
+		return nil, frontend.ErrUpgrading
 	case len(members) != 2 || members[0].GetName() != filetree.DataName || len(req.GetSample()) > maxPackSample:
 		return nil, invalid("a pack has the members %s and %s, and a sample of at most %d chunks", filetree.DataName, filetree.TableName, maxPackSample)
 	}
-	if err := svc.checkUpload(u); err != nil {
+	if err := svc.front.CheckUpload(u); err != nil {
 		return nil, err
 	}
 	u.Stored.Receipts = nil
-	_, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_AddPack{AddPack: &queue.AddPack{
+	_, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_AddPack{AddPack: &queue.AddPack{
 		User: auth.Caller(ctx).GetName(), Data: queue.MemberFile(u.GetStored(), members[0]),
 		Pack: &queue.Pack{Stored: u.GetStored(), Sample: req.GetSample(), Readers: readers(ctx, req.GetPrivate())},
 	}}})
@@ -119,20 +120,20 @@ func (svc *Service) AddSoftware(ctx context.Context, req *api.AddSoftwareRequest
 	info, tree, caller := req.GetSoftware(), req.GetTree(), auth.Caller(ctx)
 	switch {
 	case !svc.Known(queue.Packs):
-		return nil, errUpgrading
-	case !isTree(tree) || len(req.GetKey()) > maxKey:
-		return nil, invalid("software needs the upload of an index, and a key of at most %d bytes", maxKey)
+		return nil, frontend.ErrUpgrading
+	case !isTree(tree) || len(req.GetKey()) > frontend.MaxKey:
+		return nil, invalid("software needs the upload of an index, and a key of at most %d bytes", frontend.MaxKey)
 	}
-	if err := cmp.Or(split.CheckSoftware(info), svc.checkUpload(tree), svc.checkDisk()); err != nil {
+	if err := cmp.Or(split.CheckSoftware(info), svc.front.CheckUpload(tree), svc.front.CheckDisk()); err != nil {
 		return nil, err
 	}
-	if _, err := read(ctx, svc, func(r pebble.Reader) (any, error) { return nil, checkPacks(ctx, r, tree, nil) }); err != nil {
+	if _, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (any, error) { return nil, checkPacks(ctx, r, tree, nil) }); err != nil {
 		return nil, err
 	}
 	info.Owner, tree.Stored.Receipts = caller.GetName(), nil
-	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_AddSoftware{AddSoftware: &queue.AddSoftware{
+	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_AddSoftware{AddSoftware: &queue.AddSoftware{
 		Software: &queue.Software{Info: info, Tree: tree, Key: cmp.Or(req.GetKey(), rand.Text()), Readers: readers(ctx, info.GetPrivate())},
-		Admin:    isAdmin(caller),
+		Admin:    frontend.IsAdmin(caller),
 	}}})
 	return result.Software, err
 }
@@ -144,7 +145,7 @@ func isTree(u *api.Upload) bool {
 }
 
 func mayUse(ctx context.Context, s *queue.Software) bool {
-	return mayRead(auth.Caller(ctx), s.GetInfo().GetOwner(), s.GetReaders())
+	return frontend.MayRead(auth.Caller(ctx), s.GetInfo().GetOwner(), s.GetReaders())
 }
 
 // findSoftware reads software that the caller may use.
@@ -159,12 +160,12 @@ func findSoftware(ctx context.Context, r pebble.Reader, ref string) (*queue.Soft
 // ListSoftware implements api.SoftwareHandler.
 func (svc *Service) ListSoftware(ctx context.Context, req *api.ListSoftwareRequest) (*api.ListSoftwareResponse, error) {
 	if ref := req.GetName(); ref != "" {
-		return read(ctx, svc, func(r pebble.Reader) (*api.ListSoftwareResponse, error) {
+		return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ListSoftwareResponse, error) {
 			s, err := findSoftware(ctx, r, ref)
 			return &api.ListSoftwareResponse{Software: []*api.SoftwareInfo{s.GetInfo()}}, err
 		})
 	}
-	return browse(ctx, svc, func(r pebble.Reader) (*api.ListSoftwareResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListSoftwareResponse, error) {
 		resp := &api.ListSoftwareResponse{}
 		return resp, queue.EachSoftware(r, func(s *queue.Software) {
 			if mayUse(ctx, s) {
@@ -178,13 +179,13 @@ func (svc *Service) ListSoftware(ctx context.Context, req *api.ListSoftwareReque
 func (svc *Service) RemoveSoftware(ctx context.Context, req *api.RemoveSoftwareRequest) (*api.SoftwareInfo, error) {
 	switch {
 	case !svc.Known(queue.Packs):
-		return nil, errUpgrading
-	case len(req.GetKey()) > maxKey || len(req.GetName()) > 2*maxKey:
+		return nil, frontend.ErrUpgrading
+	case len(req.GetKey()) > frontend.MaxKey || len(req.GetName()) > 2*frontend.MaxKey:
 		return nil, invalid("the key or the name is too long")
 	}
 	caller := auth.Caller(ctx)
-	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_RemoveSoftware{RemoveSoftware: &queue.RemoveDataset{
-		Name: req.GetName(), Key: req.GetKey(), User: caller.GetName(), Admin: isAdmin(caller),
+	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_RemoveSoftware{RemoveSoftware: &queue.RemoveDataset{
+		Name: req.GetName(), Key: req.GetKey(), User: caller.GetName(), Admin: frontend.IsAdmin(caller),
 	}}})
 	return result.Software, err
 }
@@ -199,7 +200,7 @@ func (svc *Service) resolveSoftware(ctx context.Context, r pebble.Reader, info *
 		return nil
 	}
 	if !svc.Known(queue.Packs) {
-		return errUpgrading
+		return frontend.ErrUpgrading
 	}
 	inherited, err := inheritedPacks(r, info)
 	if err := cmp.Or(err, checkPacks(ctx, r, spec.GetBundle(), inherited), checkPacks(ctx, r, spec.GetImage(), inherited)); err != nil {

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/syntax/glob"
@@ -72,16 +73,16 @@ func (svc *Service) ownerOf(task uint64) (user string) {
 func (svc *Service) tryStart(ctx context.Context, task uint64) {
 	began := time.Now()
 	if err := svc.start(ctx, task); err != nil && ctx.Err() == nil {
-		svc.note(ctx, fmt.Sprintf("start task %d", task), err)
+		svc.front.Note(ctx, fmt.Sprintf("start task %d", task), err)
 		time.AfterFunc(max(startPause, time.Since(began)), func() { svc.starts.add([]uint64{task}) })
 	}
 }
 
 func (svc *Service) start(ctx context.Context, task uint64) error {
-	t := &draft{enter: func() (func(), error) { return svc.admission.enterLarge(ctx) }}
+	t := &draft{enter: func() (func(), error) { return svc.front.EnterLarge(ctx) }}
 	defer t.close()
 	var sources []*results
-	ready, err := read(ctx, svc, func(r pebble.Reader) (ready bool, err error) {
+	ready, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (ready bool, err error) {
 		t.r = r
 		if ready, err = t.resume(task); !ready || err != nil || !t.info.GetUnplanned() {
 			return ready, err
@@ -103,7 +104,7 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 	}
 	switch {
 	case ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull):
-		_, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: &queue.Start{Task: task, Failure: err.Error()}}})
+		_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: &queue.Start{Task: task, Failure: err.Error()}}})
 		return err
 	case !ready || err != nil:
 		return err
@@ -149,7 +150,7 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 		return err
 	}
 	for page := range slices.Chunk(files, catalog.PageSize) {
-		result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Register{Register: &queue.Register{Files: page}}})
+		result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Register{Register: &queue.Register{Files: page}}})
 		if err != nil {
 			return err
 		}
@@ -191,6 +192,6 @@ func (svc *Service) proposeStart(ctx context.Context, original uint64, c *queue.
 		}
 		defer unlock()
 	}
-	_, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: c}})
+	_, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: c}})
 	return err
 }

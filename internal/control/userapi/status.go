@@ -12,6 +12,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -19,11 +21,10 @@ import (
 
 const (
 	defaultPage   = 1000
-	largestPage   = 10_000
 	inputsPerPage = 50_000
 )
 
-func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), largestPage)) }
+func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), frontend.LargestPage)) }
 
 func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
 	p, err := queue.ReadProgress(r, task)
@@ -39,7 +40,7 @@ func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskSta
 // Status implements api.TasksHandler.
 func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
 	return poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
-		s, err := read(ctx, svc, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
+		s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
 		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running, err
 	})
 }
@@ -50,11 +51,11 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 	user := caller.GetName()
 	if req.GetAllUsers() {
 		user = ""
-		if !isAdmin(caller) {
+		if !frontend.IsAdmin(caller) {
 			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
 		}
 	}
-	return browse(ctx, svc, func(r pebble.Reader) (*api.ListTasksResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
 		wanted, seen := newSearch(req.GetSearch()), 0
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
@@ -94,7 +95,7 @@ func withRetries(s *api.TaskStatus) []uint64 { return append([]uint64{s.GetTask(
 
 // Show implements api.TasksHandler.
 func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowResponse, error) {
-	return read(ctx, svc, func(r pebble.Reader) (*api.ShowResponse, error) {
+	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ShowResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -117,7 +118,7 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		}
 		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: whole[len(whole)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
-			resp.BundleCapability, resp.Stores = svc.grantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
+			resp.BundleCapability, resp.Stores = svc.front.GrantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
 		lineage := newLineageReader(r)
 		if status.GetState() != queue.Done {
@@ -153,7 +154,7 @@ func (svc *Service) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 }
 
 func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
-	return browse(ctx, svc, func(r pebble.Reader) (*api.JobsResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.JobsResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -161,7 +162,7 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 		resp := &api.JobsResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
 		waits, state := map[uint64]queue.Wait{}, req.GetState()
 		for _, v := range chain {
-			resp.Capabilities[v.ID] = svc.grantRead(ctx, api.TaskObjects(v.ID))
+			resp.Capabilities[v.ID] = svc.front.GrantRead(ctx, api.TaskObjects(v.ID))
 			if waits[v.ID], err = queue.NewStatuses(r).Wait(v.ID, v.Progress); err != nil {
 				return nil, err
 			}
@@ -246,7 +247,7 @@ func inputName(f *api.File) string {
 
 // Rehearse implements api.TasksHandler.
 func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.RehearseResponse, error) {
-	return read(ctx, svc, func(r pebble.Reader) (*api.RehearseResponse, error) {
+	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.RehearseResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -264,7 +265,7 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 		// A group that may see the task need not be one that may read the dataset.
 		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
 			h, err := catalog.Recall(r, ref)
-			if err = cmp.Or(err, checkSeer(ctx, h)); err != nil {
+			if err = cmp.Or(err, datasets.CheckSeer(ctx, h)); err != nil {
 				return nil, err
 			}
 		}
@@ -294,26 +295,14 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 			if err := queue.CheckKept(r, in.GetFile()); err != nil {
 				return nil, err
 			}
-			in.Capability = svc.input(ctx, in.GetFile()).GetCapability()
+			in.Capability = svc.front.Input(ctx, in.GetFile()).GetCapability()
 		}
 		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
 		region := req.GetRegion()
 		if n := len(job.Earlier); region == "" && n > 0 {
 			region = directory.Region(job.Earlier[n-1].GetAttempt().GetRegion()).GetName()
 		}
-		region, err = pickRegion(directory, region)
+		region, err = datasets.PickRegion(directory, region)
 		return &api.RehearseResponse{Binding: b, Region: region, Directory: directory.ForRegion(region)}, err
 	})
-}
-
-// pickRegion checks a region's name, or chooses one that has a cache.
-func pickRegion(directory *api.Directory, region string) (string, error) {
-	if region != "" && directory.Region(region) == nil {
-		return "", record.Refuse(record.ErrNotFound, "there is no region %q: see `tess grid`", region)
-	}
-	caches := directory.Servers(api.Role_ROLE_CACHE, region)
-	if len(caches) == 0 {
-		return "", record.Refuse(record.ErrTooEarly, "there is no cache to read through: see `tess grid`")
-	}
-	return caches[0].GetRegion(), nil
 }

@@ -1,19 +1,17 @@
 package userapi
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/syntax/units"
@@ -22,7 +20,6 @@ import (
 const (
 	// chunkSize bounds how long one command of a large task holds up the commands behind it.
 	chunkSize = 1 << 20
-	maxKey    = 200
 	maxUpload = 1 << 40
 )
 
@@ -31,35 +28,15 @@ func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.
 	if req.GetSize() < 0 || req.GetSize() > maxUpload {
 		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
 	}
-	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
+	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
 		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: svc.Known(queue.Chains),
 	}}})
 	if err != nil {
 		return nil, err
 	}
 	object := api.UploadObject(result.ID)
-	capability := svc.keysFor(ctx).Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
+	capability := svc.front.KeysFor(ctx).Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
 	return &api.Reservation{Object: object, Capability: capability, Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}, nil
-}
-
-// checkUpload makes sure that two stores hold what the manifest says.
-func (svc *Service) checkUpload(u *api.Upload) error {
-	if err := svc.Node.Keys.CheckStored(u.GetStored(), u.GetStored().GetObject()); errors.Is(err, auth.ErrNewerKey) {
-		return err
-	} else if err != nil {
-		return invalid("the upload is not proved to be stored: %v", err)
-	}
-	if !bytes.Equal(u.GetManifest().Hash(), u.GetStored().GetManifestHash()) {
-		return invalid("the manifest is not that of the upload %s", u.GetStored().GetObject())
-	}
-	switch svc.Receipts.Check(context.Background(), []*api.Stored{u.GetStored()})[0] { // which bounds its own wait
-	case receipts.Kept:
-		return nil
-	case receipts.Gone:
-		return invalid("the stores have lost the upload %s: send it again", u.GetStored().GetObject())
-	default:
-		return fmt.Errorf("the upload %s is not on two stores that answer", u.GetStored().GetObject())
-	}
 }
 
 // A draft is a task that has been planned and not yet logged.
@@ -129,24 +106,24 @@ type room func(user string, jobs uint32, s *api.Settings) (all, perUser uint64, 
 
 // submit is the path of every new task. plan fills in the draft from a snapshot, unless the key already has a task.
 func (svc *Service) submit(ctx context.Context, key string, digest []byte, room room, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
-	if len(key) > maxKey {
-		return queue.Result{}, invalid("a key may have at most %d bytes", maxKey)
+	if len(key) > frontend.MaxKey {
+		return queue.Result{}, invalid("a key may have at most %d bytes", frontend.MaxKey)
 	}
 	caller := auth.Caller(ctx)
 	t := &draft{
 		info:  &queue.Info{User: caller.GetName(), Groups: caller.GetGroups(), Key: key, Digest: digest},
-		enter: func() (func(), error) { return svc.admission.enterLarge(ctx) },
+		enter: func() (func(), error) { return svc.front.EnterLarge(ctx) },
 	}
 	defer t.close()
 	settings := svc.settings()
-	earlier, err := read(ctx, svc, func(r pebble.Reader) (queue.Result, error) {
+	earlier, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (queue.Result, error) {
 		earlier, err := queue.Earlier(r, caller.GetName(), key, digest)
 		if err != nil || earlier.Err != nil || earlier.Repeat {
 			return earlier, cmp.Or(err, earlier.Err)
 		}
 		// Under overload a refusal costs neither planning nor the log.
 		_, _, err = room(caller.GetName(), 1, settings)
-		if err := cmp.Or(err, svc.checkDisk()); err != nil {
+		if err := cmp.Or(err, svc.front.CheckDisk()); err != nil {
 			return earlier, err
 		}
 		t.r = r
@@ -161,7 +138,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		}
 		if !svc.Known(queue.Chains) {
 			if t.info.NeedsChains() {
-				return earlier, errUpgrading
+				return earlier, frontend.ErrUpgrading
 			}
 			t.inherited, t.info.SourceRemovals = nil, nil
 		}
@@ -191,13 +168,13 @@ func (svc *Service) logDraft(ctx context.Context, t *draft) (result queue.Result
 		if sealed {
 			c.Seal, c.Inherited = &t.seal, t.inherited
 		}
-		if result, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {
+		if result, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {
 			id = cmp.Or(id, result.ID)
 		}
 	}
 	if id != 0 && (err != nil || result.Repeat) {
 		// This is refused if the seal did take effect, and if it is lost the draft expires.
-		_, _ = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Draft: id, Abandon: true}}})
+		_, _ = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Draft: id, Abandon: true}}})
 	}
 	return result, err
 }
@@ -255,14 +232,14 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return err
 	}
-	in, datasets, err := findInputs(ctx, t.r, spec)
+	in, sets, err := findInputs(ctx, t.r, spec)
 	if err != nil {
 		return err
 	}
 	info := t.info
 	info.Spec.Datasets = nil
 	var sources []uint64
-	for _, h := range datasets {
+	for _, h := range sets {
 		info.Spec.Datasets = append(info.Spec.Datasets, h.Ref())
 		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(sources, source) {
 			sources = append(sources, source)
@@ -274,7 +251,7 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if err := t.readFrom(sources...); err != nil {
 		return err
 	}
-	if t.inherited, err = datasetLineage(t.r, datasets...); err != nil {
+	if t.inherited, err = datasetLineage(t.r, sets...); err != nil {
 		return err
 	}
 	return t.split(spec, in, untilDone(ctx, emit))
@@ -300,21 +277,21 @@ func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan
 }
 
 // findInputs returns a task's files, and the datasets that they are in.
-func findInputs(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) (in split.Inputs, datasets []*catalog.Header, err error) {
+func findInputs(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) (in split.Inputs, sets []*catalog.Header, err error) {
 	for _, ref := range spec.GetDatasets() {
-		h, err := findDataset(ctx, r, ref)
+		h, err := datasets.Find(ctx, r, ref)
 		if err != nil {
 			return in, nil, err
 		}
-		datasets = append(datasets, h)
+		sets = append(sets, h)
 	}
 	if len(spec.GetJobs()) == 0 {
-		in, err = split.Datasets(r, datasets)
-		return in, datasets, err
+		in, err = split.Datasets(r, sets)
+		return in, sets, err
 	}
-	finder := &split.Finder{Reader: r, User: auth.Caller(ctx).GetName(), Named: datasets, MaySee: func(h *catalog.Header) bool { return maySee(ctx, h) }}
+	finder := &split.Finder{Reader: r, User: auth.Caller(ctx).GetName(), Named: sets, MaySee: func(h *catalog.Header) bool { return datasets.MaySee(ctx, h) }}
 	in, err = finder.Find(spec.GetJobs())
-	if len(datasets) > 0 && len(finder.Sources) == 0 && err == nil {
+	if len(sets) > 0 && len(finder.Sources) == 0 && err == nil {
 		err = invalid("the jobs are listed, so --dataset only says where their inputs are, and none is there")
 	}
 	slices.SortFunc(finder.Sources, func(a, b *catalog.Header) int { return cmp.Compare(a.Ref(), b.Ref()) })

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
@@ -20,14 +21,14 @@ func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir st
 	caller, seen := auth.Caller(ctx), map[uint64]bool{}
 	for _, c := range lineage.GetCode() {
 		if c.GetOwner() != "" {
-			seen[c.GetTask()] = mayRead(caller, c.GetOwner(), c.GetReaders())
+			seen[c.GetTask()] = frontend.MayRead(caller, c.GetOwner(), c.GetReaders())
 		}
 		c.Owner, c.Readers = "", nil
 	}
 	sees := func(task uint64) bool {
 		if _, known := seen[task]; !known {
 			p, err := queue.ReadProgress(r, task)
-			seen[task] = err == nil && checkReader(ctx, task, p) == nil || errors.Is(err, record.ErrNotFound) && mayControl(caller, heir)
+			seen[task] = err == nil && checkReader(ctx, task, p) == nil || errors.Is(err, record.ErrNotFound) && frontend.MayControl(caller, heir)
 		}
 		return seen[task]
 	}
@@ -59,7 +60,7 @@ func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
 		return err
 	}
 	if info.HideLike(p); len(info.GetHiddenFrom()) > 0 && !svc.Known(queue.Safeguards) {
-		return errUpgrading
+		return frontend.ErrUpgrading
 	}
 	return nil
 }
@@ -67,7 +68,7 @@ func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
 // checkMergeReader keeps what a merge has of its source from those who may not see that. A merge that was
 // logged before Info.hidden_from existed has all of its owner's groups as readers.
 func checkMergeReader(ctx context.Context, r pebble.Reader, v *queue.View) error {
-	if v.Info.GetMerges() == "" || mayControl(auth.Caller(ctx), v.Info.GetUser()) {
+	if v.Info.GetMerges() == "" || frontend.MayControl(auth.Caller(ctx), v.Info.GetUser()) {
 		return nil
 	}
 	for _, source := range v.Info.GetSources() {

@@ -16,7 +16,7 @@ func TestARemovalThatARetryMadeGoodSpoilsNoDataset(t *testing.T) {
 	g.Write(g.Work, "fix", []byte("x"))
 	g.Run("retry", task, "--send", "fix")
 	g.Run("wait", task)
-	dataset := g.add("--from-task", task)
+	dataset := g.Run("dataset", "add", "d", "--from-task", task)
 	warned := func() bool {
 		out, said, _ := g.Try("dataset", "show", dataset)
 		return strings.Contains(out+said, "removed")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/syntax/units"
 )
@@ -28,7 +29,7 @@ func (a *account) say(format string, args ...any) { *a = append(*a, fmt.Sprintf(
 
 // Why implements api.TasksHandler.
 func (svc *Service) Why(ctx context.Context, req *api.WhyRequest) (*api.WhyResponse, error) {
-	return browse(ctx, svc, func(r pebble.Reader) (*api.WhyResponse, error) {
+	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.WhyResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err

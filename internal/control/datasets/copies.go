@@ -1,0 +1,148 @@
+package datasets
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// A file with no adler32 in the catalogue gets its hash, when it is added or first read, only from copies that all agree.
+// Each origin that has been seen with its path has a say until it is drained, or shows that its copy is gone.
+// If a list named the path again after it was read, and some origin was silent, any may have a newer version, so all have a say.
+
+// hashPatience is how long an origin has to say how its reading is going, which it does within a second.
+const hashPatience = 5 * time.Second
+
+// Replicas returns the handler of the origins' questions about each other's copies.
+func (svc *Service) Replicas() (path string, _ http.Handler) {
+	return api.NewReplicasHandler(svc, connect.WithReadMaxBytes(64<<20), connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.Front.WordErrors)))
+}
+
+// Compare implements api.ReplicasHandler.
+func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.CompareResponse, error) {
+	entry, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) { return catalog.File(r, req.GetFile()) })
+	if err != nil || len(entry.GetHash()) > 0 {
+		return &api.CompareResponse{}, err
+	}
+	others := slices.DeleteFunc(holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == auth.Caller(ctx).GetName() })
+	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
+	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.CompareResponse, error) {
+		past, err := catalog.PastOf(r, entry)
+		for _, n := range others {
+			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(past.Seen, n.GetName()), past.Read && past.Unstamped) {
+				resp.Awaited = append(resp.Awaited, n.GetName())
+			}
+		}
+		return resp, err
+	})
+}
+
+// holders returns the origins that are expected to have a file.
+func holders(origins []*api.Node, f *api.File) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
+		return len(f.GetOrigins()) > 0 && !slices.Contains(f.GetOrigins(), n.GetName())
+	})
+}
+
+// awaited reports whether an origin has yet to have its say on a file. seen says that it has had a copy, and suspected that it may have one.
+// An operator does without an origin by draining it.
+func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) bool {
+	silent := answer == nil || answer.GetPending() || answer.GetFailed()
+	return !origin.GetDraining() && (silent && (seen || suspected) || answer.GetUnproven() && seen)
+}
+
+// Vouch implements api.ReplicasHandler.
+func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchResponse, error) {
+	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.VouchResponse, error) {
+		vouched, err := catalog.Vouched(r, req.GetFile())
+		if err != nil {
+			return nil, err
+		}
+		names, err := catalog.OtherNames(r, req.GetFile())
+		return &api.VouchResponse{Vouched: vouched, OtherNames: names}, err
+	})
+}
+
+// askHashes returns the answers of those origins that give one.
+func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.File, round string) map[string]*api.HashResponse {
+	ctx, cancel := context.WithTimeout(ctx, hashPatience)
+	defer cancel()
+	answers := map[string]*api.HashResponse{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, origin := range origins {
+		all.Go(func() {
+			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
+			if connect.CodeOf(err) == connect.CodeUnimplemented { // an origin of release 0.5, which will never tell
+				answer, err = &api.HashResponse{}, nil
+			}
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[origin.GetName()] = answer
+			}
+		})
+	}
+	all.Wait()
+	return answers
+}
+
+// SetHash implements api.CustodyHandler.
+func (svc *Service) SetHash(ctx context.Context, req *api.SetHashRequest) (*api.SetHashResponse, error) {
+	if len(req.GetHash()) != 32 {
+		return nil, invalid("a BLAKE3 hash has 32 bytes, not %d", len(req.GetHash()))
+	}
+	if err := svc.checkFirstRead(ctx, req); err != nil {
+		return nil, err
+	}
+	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_SetHash{SetHash: req}})
+	return &api.SetHashResponse{Hash: result.Hash}, err
+}
+
+// checkFirstRead keeps an entry from getting its hash from a file's old version, or from another file that a link has moved to.
+func (svc *Service) checkFirstRead(ctx context.Context, req *api.SetHashRequest) error {
+	caller := auth.Caller(ctx).GetName()
+	unread, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.File, error) {
+		entry, err := catalog.File(r, req.GetFile())
+		if err != nil || len(entry.GetHash()) > 0 {
+			return nil, err
+		}
+		lags, err := catalog.Lags(r, entry, caller, req.GetStamps())
+		if lags {
+			err = record.Refuse(record.ErrTooEarly, "is still the version that was replaced at %v", entry.GetOrigins())
+		}
+		return entry, err
+	})
+	if err != nil || !unread.GetPinned() || req.GetNamesAgree() || catalog.PinHolds(unread, caller, req.GetStamps()) || svc.pinHoldsElsewhere(ctx, unread, caller) {
+		return err
+	}
+	return record.Refuse(record.ErrTooEarly, "was one of several names of a file when it was added, and may now lead to another: add the file again by its own name")
+}
+
+// pinHoldsElsewhere reports whether another origin still has the file that was listed. It asks only those
+// that the caller has had to compare its copy with.
+func (svc *Service) pinHoldsElsewhere(ctx context.Context, entry *api.File, caller string) bool {
+	ctx, cancel := context.WithTimeout(ctx, hashPatience)
+	defer cancel()
+	others := slices.DeleteFunc(holders(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool {
+		return n.GetName() == caller || n.GetDraining() || entry.GetStamps()[n.GetName()] == 0
+	})
+	holds := false
+	svc.lookUp(ctx, others, []string{entry.GetPath()}, func(origin string, l originListing) {
+		holds = holds || slices.ContainsFunc(l.files, func(f listedFile) bool {
+			return f.GetSize() == entry.GetSize() && catalog.PinHolds(entry, origin, f.GetStamps())
+		})
+	})
+	return holds
+}

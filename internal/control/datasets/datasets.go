@@ -1,0 +1,324 @@
+package datasets
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/platform/auth"
+)
+
+// These bound what a user's list can put in a pinned entry.
+const (
+	mostStamps      = 64
+	longestStampKey = 400
+)
+
+// A Listing is some or all of the files of a new dataset, in order.
+type Listing struct {
+	Files     []*api.File
+	aliases   []*api.File // further names of its files, which must wait for queue.Safeguards: left out, they would go on meaning older files
+	Names     []string    // these two are empty for files that go by their paths
+	Variants  []uint32
+	Seal      *catalog.Seal
+	untrusted bool
+	strict    bool // some files would pass for ones already read, with nothing to prove it
+	proven    bool // the files are in the archive, and every matchmaker knows the rules of a proven append
+}
+
+// AddDataset implements api.DatasetsHandler.
+func (svc *Service) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	dataset, err := svc.addDataset(ctx, req)
+	if req.GetUpload() != nil && (errors.Is(err, record.ErrDenied) || errors.Is(err, record.ErrConflict)) {
+		// The name or the key is taken for good. If this fails, the upload goes when it is a day old.
+		svc.Front.Note(ctx, "free an upload", svc.Front.Abandon(ctx, uploadKeep(ctx, req)))
+	}
+	return dataset, err
+}
+
+func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	if err := cmp.Or(checkAdd(req), svc.Front.CheckDisk()); err != nil {
+		return nil, err
+	}
+	// The log checks this too, but only once the files are registered and an upload is kept.
+	caller := auth.Caller(ctx)
+	floor, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (uint32, error) {
+		if _, err := catalog.NextVersion(r, req.GetName(), caller.GetName(), frontend.IsAdmin(caller)); err != nil {
+			return 0, err
+		}
+		return catalog.VersionFloor(r)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if floor > 0 && !svc.Front.Known(queue.Chains) {
+		return nil, frontend.ErrUpgrading
+	}
+	req.Key = cmp.Or(req.GetKey(), rand.Text())
+	l := &Listing{Seal: &catalog.Seal{Admin: frontend.IsAdmin(caller), VersionFloor: floor}}
+	switch {
+	case len(req.GetPaths()) > 0:
+		ls := svc.newLister(req.GetSkipEmptyFolders())
+		defer ls.close()
+		if l.Files, l.aliases, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
+			err = svc.prove(ctx, l)
+		}
+	case req.GetFromTask() != 0:
+		var release func()
+		if release, err = svc.Outputs(ctx, req, l); err == nil {
+			defer release()
+		}
+	case req.GetUpload() != nil:
+		err = svc.listUpload(ctx, req, l)
+	default:
+		l.untrusted = !frontend.IsAdmin(caller)
+		if l.Files, err = svc.listTrusted(req.GetFiles()); err == nil {
+			l.aliases, err = svc.listTrusted(req.GetAliases())
+		}
+		if err == nil {
+			err = svc.prove(ctx, l)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return svc.appendListing(ctx, req, l)
+}
+
+func checkAdd(req *api.AddDatasetRequest) error {
+	chunked, sources := req.GetMore() || req.GetOffset() > 0, 0
+	for _, given := range []bool{len(req.GetPaths()) > 0, len(req.GetFiles()) > 0 || chunked, req.GetFromTask() != 0, req.GetUpload() != nil} {
+		if given {
+			sources++
+		}
+	}
+	switch {
+	case sources > 1:
+		return invalid("a dataset comes from only one of paths, a list of files, a task and an upload")
+	case len(req.GetAliases()) > 0 && (len(req.GetPaths()) > 0 || req.GetFromTask() != 0):
+		return invalid("aliases can be given only with a list of files or an upload")
+	case len(req.GetKey()) > frontend.MaxKey || chunked && req.GetKey() == "":
+		return invalid("a list sent in parts needs a key, and a key may have at most %d bytes", frontend.MaxKey)
+	}
+	return split.CheckDatasetName(req.GetName())
+}
+
+// appendListing logs a page at a time, so that commits go on between them.
+func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetRequest, l *Listing) (*api.Dataset, error) {
+	page := func(files []*api.File) *catalog.Append {
+		return &catalog.Append{Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(), Files: files, Untrusted: l.untrusted}
+	}
+	for aliases := range slices.Chunk(l.aliases, catalog.PageSize) {
+		if _, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Aliases{Aliases: page(aliases)}}); err != nil {
+			return nil, err
+		}
+	}
+	for from := 0; ; from += catalog.PageSize {
+		to := min(from+catalog.PageSize, len(l.Files))
+		a := page(l.Files[from:to])
+		a.Offset = req.GetOffset() + uint64(from)
+		if len(l.Names) > 0 {
+			a.Names, a.Variants = l.Names[from:to], l.Variants[from:to]
+		}
+		last := to == len(l.Files)
+		if last && !req.GetMore() {
+			a.Seal = l.Seal
+		}
+		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
+		if l.proven {
+			command.Kind = &catalog.Command_ProvenAppend{ProvenAppend: a}
+		} else if l.strict {
+			command.Kind = &catalog.Command_StrictAppend{StrictAppend: a}
+		}
+		result, err := svc.Front.ProposeCatalog(ctx, command)
+		if last || err != nil {
+			return cmp.Or(result.Dataset, &api.Dataset{}), err
+		}
+	}
+}
+
+// listTrusted takes a user's word for what the archive holds. An origin checks each file when it is first read.
+func (svc *Service) listTrusted(files []*api.File) ([]*api.File, error) {
+	directory := svc.Front.Directory()
+	for _, f := range files {
+		var err error
+		if f.Path, err = split.CleanPath(f.GetPath()); err != nil {
+			return nil, err
+		}
+		if f.GetSize() < 0 || f.GetSize() > 1<<50 || f.GetPath() == "." {
+			return nil, invalid("%q with a size of %d is not a file", f.GetPath(), f.GetSize())
+		}
+		for _, origin := range f.GetOrigins() {
+			if directory.Node(origin).GetRole() != api.Role_ROLE_ORIGIN {
+				return nil, invalid("%q is said to be at %q, which is not an origin: see `tess grid`", f.GetPath(), origin)
+			}
+		}
+		few := len(f.GetStamps()) <= mostStamps
+		maps.DeleteFunc(f.Stamps, func(key string, _ uint64) bool {
+			known := slices.Contains([]string{"", api.MarkSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || api.IsInodeStamp(key) && few && len(key) <= longestStampKey
+			return !known || directory.Node(api.StampOrigin(key)) == nil
+		})
+		f.OtherNames = api.AddOtherNames(nil, f.GetOtherNames()...)
+		for i, name := range f.GetOtherNames() {
+			if f.OtherNames[i], err = split.CleanPath(name); err != nil {
+				return nil, err
+			}
+		}
+		f.Id, f.Hash, f.Object = 0, nil, ""
+	}
+	return distinct(files)
+}
+
+// distinct sorts files by path, and makes one entry of the replicas of each.
+func distinct(files []*api.File) ([]*api.File, error) {
+	slices.SortStableFunc(files, func(a, b *api.File) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
+	out := files[:0]
+	for _, f := range files {
+		if len(out) == 0 || out[len(out)-1].GetPath() != f.GetPath() {
+			out = append(out, f)
+			continue
+		}
+		first := out[len(out)-1]
+		if first.GetSize() != f.GetSize() || first.Adler32 != nil && f.Adler32 != nil && first.GetAdler32() != f.GetAdler32() {
+			return nil, invalid("%q is listed with two sizes or checksums: %d bytes at %v, and %d bytes at %v",
+				f.GetPath(), first.GetSize(), first.GetOrigins(), f.GetSize(), f.GetOrigins())
+		}
+		catalog.AddOrigins(first, f)
+		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps(), Pinned: f.GetPinned()})
+		first.OtherNames = api.AddOtherNames(first.GetOtherNames(), f.GetOtherNames()...)
+	}
+	return out, nil
+}
+
+// RemoveDataset implements api.DatasetsHandler.
+func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetRequest) (*api.Dataset, error) {
+	name, _, _ := strings.Cut(req.GetName(), "@")
+	if err := split.CheckDatasetName(name); err != nil {
+		return nil, err
+	}
+	if len(req.GetKey()) > frontend.MaxKey || len(req.GetName()) > len(name)+len("@4294967295") {
+		return nil, invalid("the key or the version is too long")
+	}
+	caller := auth.Caller(ctx)
+	result, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_RemoveDataset{RemoveDataset: &queue.RemoveDataset{
+		Name: req.GetName(), Key: req.GetKey(), User: caller.GetName(), Admin: frontend.IsAdmin(caller),
+	}}})
+	return result.Dataset, err
+}
+
+func MaySee(ctx context.Context, h *catalog.Header) bool {
+	return !h.GetSeal().GetRestricted() || frontend.MayRead(auth.Caller(ctx), h.GetDataset().GetOwner(), h.GetSeal().GetGroups())
+}
+
+// Find reads a dataset that the caller may use.
+func Find(ctx context.Context, r pebble.Reader, ref string) (*catalog.Header, error) {
+	h, err := catalog.Find(r, ref)
+	return h, cmp.Or(err, CheckSeer(ctx, h))
+}
+
+func CheckSeer(ctx context.Context, h *catalog.Header) error {
+	if !MaySee(ctx, h) {
+		return record.Refuse(record.ErrDenied, "the dataset %s is another user's, and is not shared with a group of yours", h.Ref())
+	}
+	return nil
+}
+
+// ListDatasets implements api.DatasetsHandler.
+func (svc *Service) ListDatasets(ctx context.Context, _ *api.ListDatasetsRequest) (*api.ListDatasetsResponse, error) {
+	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*api.ListDatasetsResponse, error) {
+		resp := &api.ListDatasetsResponse{}
+		return resp, catalog.List(r, func(h *catalog.Header) {
+			if MaySee(ctx, h) {
+				resp.Datasets = append(resp.Datasets, h.GetDataset())
+			}
+		})
+	})
+}
+
+// ShowDataset implements api.DatasetsHandler. Only the first page says how warm it is.
+func (svc *Service) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*api.ShowDatasetResponse, error) {
+	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
+		h, err := Find(ctx, r, req.GetName())
+		if err != nil {
+			return nil, err
+		}
+		resp := &api.ShowDatasetResponse{Dataset: h.GetDataset()}
+		err = h.Members(r, req.GetFrom(), func(m catalog.Member) (bool, error) {
+			if len(resp.GetFiles()) == int(min(req.GetLimit(), frontend.LargestPage)) {
+				return false, nil
+			}
+			f, err := catalog.File(r, m.File)
+			if err == nil {
+				f.Path = cmp.Or(m.Name, f.GetPath())
+				resp.Files = append(resp.Files, f)
+			}
+			return true, err
+		})
+		if req.GetFrom() > 0 || err != nil {
+			return resp, err
+		}
+		if resp.Warnings, err = svc.Warnings(ctx, r, h); err != nil {
+			return nil, err
+		}
+		resp.WarmBytes, err = svc.datasetWarmth(ctx, r, h)
+		return resp, err
+	})
+}
+
+// datasetWarmth is exact for a dataset of up to runs*length files, and otherwise scales up that many, evenly spread.
+func (svc *Service) datasetWarmth(ctx context.Context, r pebble.Reader, h *catalog.Header) (map[string]int64, error) {
+	const runs, length = 200, 100
+	warmth, files, sampled := svc.NewWarmth(), h.GetDataset().GetFiles(), int64(0)
+	for from := uint64(0); from < files; from += max(files/runs, length) {
+		left := length
+		err := h.Members(r, from, func(m catalog.Member) (bool, error) {
+			warmth.Add(ctx, m.File, m.Size)
+			sampled, left = sampled+m.Size, left-1
+			return left > 0, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	warm := warmth.Total(ctx)
+	if all := h.GetDataset().GetBytes(); sampled > 0 && sampled < all {
+		for region, bytes := range warm {
+			warm[region] = int64(float64(bytes) / float64(sampled) * float64(all))
+		}
+	}
+	return warm, nil
+}
+
+// Open implements api.DatasetsHandler.
+func (svc *Service) Open(ctx context.Context, req *api.OpenRequest) (*api.OpenResponse, error) {
+	directory := svc.Front.Directory()
+	region, regionErr := PickRegion(directory, req.GetRegion())
+	path, err := split.CleanPath(req.GetPath())
+	if err = cmp.Or(regionErr, err); err != nil {
+		return nil, err
+	}
+	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.OpenResponse, error) {
+		h, err := Find(ctx, r, req.GetDataset())
+		if err != nil {
+			return nil, err
+		}
+		f, err := h.Search(r, path)
+		if err != nil {
+			return nil, err
+		}
+		return &api.OpenResponse{Input: svc.Front.Input(ctx, f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
+	})
+}

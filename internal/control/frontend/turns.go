@@ -1,0 +1,49 @@
+package frontend
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// userLines lets one request of each user at a time wait for something that all share, so that
+// a newcomer waits for one of each. The zero value is ready.
+type userLines struct {
+	mu    sync.Mutex
+	lines map[string]*userLine
+}
+
+type userLine struct {
+	waiting int
+	head    *semaphore.Weighted
+}
+
+// acquire takes one of shared, in the user's turn.
+func (u *userLines) acquire(ctx context.Context, user string, shared *semaphore.Weighted) error {
+	line := u.count(user, 1)
+	defer u.count(user, -1)
+	if err := line.head.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer line.head.Release(1)
+	return shared.Acquire(ctx, 1)
+}
+
+func (u *userLines) count(user string, more int) *userLine {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.lines == nil {
+		u.lines = map[string]*userLine{}
+	}
+	line := u.lines[user]
+	if line == nil {
+		line = &userLine{head: semaphore.NewWeighted(1)}
+		u.lines[user] = line
+	}
+	line.waiting += more
+	if line.waiting == 0 {
+		delete(u.lines, user)
+	}
+	return line
+}
