@@ -1,18 +1,29 @@
 package api
 
-import "slices"
+import (
+	"slices"
 
-// Widened returns a machine with the most memory and disk, and all the tags, of m and o. Either may be nil.
+	"example.org/tess/api/resource"
+)
+
+// NewResources returns the wire form of v.
+func NewResources(v resource.Vector) *Resources {
+	return &Resources{Cores: uint32(v.Cores), MemoryBytes: v.Memory, DiskBytes: v.Disk}
+}
+
+// Vector undoes NewResources. r may be nil.
+func (r *Resources) Vector() resource.Vector {
+	return resource.Vector{Cores: int(r.GetCores()), Memory: r.GetMemoryBytes(), Disk: r.GetDiskBytes()}
+}
+
+// Widened returns a machine with the most of each resource, and all the tags, of m and o. Either may be nil.
 func (m *Machine) Widened(o *Machine) *Machine {
-	mine, other := m.GetTotal(), o.GetTotal()
-	if other.GetMemoryBytes() <= mine.GetMemoryBytes() && other.GetDiskBytes() <= mine.GetDiskBytes() &&
-		!slices.ContainsFunc(o.GetTags(), func(tag string) bool { return !slices.Contains(m.GetTags(), tag) }) {
+	mine, other := m.GetTotal().Vector(), o.GetTotal().Vector()
+	if other.Within(mine) && !slices.ContainsFunc(o.GetTags(), func(tag string) bool { return !slices.Contains(m.GetTags(), tag) }) {
 		return m
 	}
 	return &Machine{
-		Tags: slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.GetTags(), o.GetTags())))),
-		Total: &Resources{
-			MemoryBytes: max(mine.GetMemoryBytes(), other.GetMemoryBytes()), DiskBytes: max(mine.GetDiskBytes(), other.GetDiskBytes()),
-		},
+		Tags:  slices.Compact(slices.Sorted(slices.Values(slices.Concat(m.GetTags(), o.GetTags())))),
+		Total: NewResources(mine.Max(other)),
 	}
 }

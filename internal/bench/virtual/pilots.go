@@ -54,7 +54,7 @@ func (w *world) join(p *pilot) {
 
 func (w *world) enrol(p *pilot) {
 	w.sched.SetPilot(p.id, schedule.Machine{
-		Region: p.region.name, Place: p.place(), Cores: p.Slots, Memory: p.MemoryMB << 20, Reclaimable: p.reclaimable,
+		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20}, Reclaimable: p.reclaimable,
 		Site: p.Site, Pieces: true,
 	})
 }

@@ -109,7 +109,7 @@ func (w *world) loadWork() {
 }
 
 func needs(j *scenario.Job) schedule.Needs {
-	return schedule.Needs{Cores: j.Cores, Memory: j.MemoryMB << 20}
+	return schedule.Needs{Resources: schedule.Resources{Cores: j.Cores, Memory: j.MemoryMB << 20}}
 }
 
 // unitsOf returns those of a task's job.

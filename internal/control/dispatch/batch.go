@@ -93,7 +93,7 @@ func (r *reconciler) propose(b schedule.Binding) {
 	r.log(&queue.Op{Bind: &queue.Run{
 		Attempt:     bound,
 		Incarnation: p.id,
-		Resources:   &api.Resources{Cores: uint32(b.Cores), MemoryBytes: b.Memory, DiskBytes: b.Disk},
+		Resources:   api.NewResources(b.Resources),
 	}}, func(accepted bool) {
 		if accepted || a.logged {
 			r.metrics.bound.Inc()

@@ -343,7 +343,7 @@ func (r *reconciler) enrol(p *pilot) {
 
 func machine(m *api.Machine, region string) schedule.Machine {
 	return schedule.Machine{
-		Region: region, Cores: int(m.GetTotal().GetCores()), Memory: m.GetTotal().GetMemoryBytes(), Disk: m.GetTotal().GetDiskBytes(),
+		Region: region, Resources: m.GetTotal().Vector(),
 		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Pieces: m.GetPieces(),
 	}
 }

@@ -252,8 +252,7 @@ func (a *attempt) unit(j *queue.Job) schedule.Job {
 }
 
 func needs(n *api.Needs) schedule.Needs {
-	res := n.GetResources()
-	return schedule.Needs{Cores: int(res.GetCores()), Memory: res.GetMemoryBytes(), Disk: res.GetDiskBytes(), Time: n.GetTimeS(), Tags: n.GetTags()}
+	return schedule.Needs{Resources: n.GetResources().Vector(), Time: n.GetTimeS(), Tags: n.GetTags()}
 }
 
 func place(site, host, pilot string) schedule.Place {

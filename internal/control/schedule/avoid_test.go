@@ -5,12 +5,12 @@ import "testing"
 func TestAJobGoesBackToWhereItRanOutOfTimeRatherThanWhereItFailed(t *testing.T) {
 	for _, hosts := range [][]string{{"a/x", "a/y", "a/z"}, {"a/x", "a/x", "a/x"}} {
 		eachPolicy(t, func(t *testing.T, g *rig) {
-			bad := g.join(Machine{Region: "a", Cores: 8, Place: Place{Host: hosts[0]}})
-			good := g.join(Machine{Region: "a", Cores: 1, Place: Place{Host: hosts[1]}})
+			bad := g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Place: Place{Host: hosts[0]}})
+			good := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Place: Place{Host: hosts[1]}})
 			failed := Job{Avoid: []Place{g.state.Pilots[good].Machine.Place, g.state.Pilots[bad].Machine.Place}, Outgrew: 1}
 			g.expect([2]uint64{g.submit(Task{User: "u"}, failed), good})
 			g.finish(1)
-			fresh := g.join(Machine{Region: "a", Cores: 1, Place: Place{Host: hosts[2]}})
+			fresh := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Place: Place{Host: hosts[2]}})
 			g.expect([2]uint64{g.submit(Task{User: "u"}, failed, failed), fresh})
 		})
 	}
@@ -19,9 +19,9 @@ func TestAJobGoesBackToWhereItRanOutOfTimeRatherThanWhereItFailed(t *testing.T) 
 func TestAJobGoesBackSoonToWhereItOnlyMissedItsData(t *testing.T) {
 	for times := 1; times <= 2; times++ {
 		eachPolicy(t, func(t *testing.T, g *rig) {
-			busy := g.join(Machine{Region: "a", Cores: 1})
+			busy := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 			g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
-			bad, healed := g.join(Machine{Region: "a", Cores: 1}), g.join(Machine{Region: "a", Cores: 1})
+			bad, healed := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 			job := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}, Missed: times}
 			for range times {
 				job.Avoid = append(job.Avoid, g.state.Pilots[healed].Machine.Place)

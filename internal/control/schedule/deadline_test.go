@@ -4,8 +4,8 @@ import "testing"
 
 func TestAJobThatCannotSaveKeepsOffAPilotThatEndsTooSoon(t *testing.T) {
 	g := newRig(t, Config{})
-	ending := g.join(Machine{Region: "a", Cores: 2, Deadline: 600})
-	fresh := g.join(Machine{Region: "a", Cores: 1, Deadline: 40_000})
+	ending := g.join(Machine{Resources: Resources{Cores: 2}, Region: "a", Deadline: 600})
+	fresh := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Deadline: 40_000})
 	long := g.submit(Task{User: "u"}, many(2, Job{Estimate: 3600})...)
 	g.expect([2]uint64{long, fresh})
 	short := g.submit(Task{User: "u"}, Job{Estimate: 60})
@@ -22,7 +22,7 @@ func TestAJobThatCannotSaveKeepsOffAPilotThatEndsTooSoon(t *testing.T) {
 
 func TestAGuessedTimeHasAFactoryStartAPilotHoweverShortItsLife(t *testing.T) {
 	g := newRig(t, Config{})
-	m := Machine{Region: "a", Cores: 1, Deadline: 1801}
+	m := Machine{Resources: Resources{Cores: 1}, Region: "a", Deadline: 1801}
 	g.SetSupply("f", m, 5)
 	g.submit(Task{User: "u"}, Job{Estimate: 7200})
 	if wanted := g.Wanted("f", m, 1800); wanted != 1 {

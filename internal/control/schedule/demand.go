@@ -23,7 +23,7 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 		sh.Potential += pilots
 		sh.Factories++
 		sh.Widen(state.LimitsOf(m))
-		sh.Region.Potential += pilots * sh.Cores
+		sh.Region.Potential += pilots * sh.Slot.Cores
 		s.state.Version++
 		s.supplies[factory] = supply{sh, pilots}
 	}
@@ -31,7 +31,7 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 		old.shape.Potential -= old.pilots
 		old.shape.Factories--
 		old.shape.Stale = true
-		old.shape.Region.Potential -= old.pilots * old.shape.Cores
+		old.shape.Region.Potential -= old.pilots * old.shape.Slot.Cores
 		s.state.Retire(old.shape)
 	}
 }
@@ -47,7 +47,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 	for s.fill() && len(s.state.Window) < l.pilots*m.Cores {
 	}
 	s.stager.Greet(s.place)
-	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
+	whole := state.Size{Resources: m.Resources, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
 	next := []state.Pilot{{Machine: m}}
 	if len(likely) > 0 {
 		next = make([]state.Pilot, len(likely))
@@ -76,8 +76,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 				factories += sh.Factories
 			}
 		}
-		part := max(float64(j.Need.Cores)/float64(m.Cores), float64(j.Need.Memory)/float64(m.Memory+1), float64(j.Need.Disk)/float64(m.Disk+1))
-		pilots += s.slotsFor(j) / math.Floor(1/part+1e-9) / float64(factories)
+		pilots += s.slotsFor(j) / math.Floor(1/j.Need.PartOf(m.Resources)+1e-9) / float64(factories)
 		if pilots >= float64(l.pilots) {
 			return l.pilots
 		}

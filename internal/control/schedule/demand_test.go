@@ -8,7 +8,7 @@ import (
 
 func TestNoPilotIsWantedForJobsOfAUserThatItMayNotServe(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		m := Machine{Region: "a", Cores: 1, OneUser: true, User: "alice"}
+		m := Machine{Resources: Resources{Cores: 1}, Region: "a", OneUser: true, User: "alice"}
 		g.SetSupply("f", m, 10)
 		g.submit(Task{User: "bob"}, many(5, Job{})...)
 		g.submit(Task{User: "alice"}, many(2, Job{})...)
@@ -20,13 +20,13 @@ func TestNoPilotIsWantedForJobsOfAUserThatItMayNotServe(t *testing.T) {
 
 func TestNoPilotIsWantedOnAHostThatItsJobAvoids(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		m := Machine{Region: "a", Cores: 1}
+		m := Machine{Resources: Resources{Cores: 1}, Region: "a"}
 		g.SetSupply("f", m, 10)
 		wantedOn := func(host string) int {
 			m.Host = host
 			return g.Wanted("f", m, state.Never)
 		}
-		busy := g.join(Machine{Region: "a", Cores: 1})
+		busy := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
 		g.submit(Task{User: "u"}, Job{Avoid: []Place{{Host: "bad", Pilot: "gone"}}})
 		if bad, unknown := wantedOn("bad"), wantedOn(""); bad != 0 || unknown != 1 {
@@ -42,9 +42,9 @@ func TestNoPilotIsWantedOnAHostThatItsJobAvoids(t *testing.T) {
 
 func TestAPilotIsWantedOnlyIfOneOfTheLikelyOnesWouldTakeTheJob(t *testing.T) {
 	g := newRig(t, Config{})
-	m := Machine{Region: "a", Cores: 1}
+	m := Machine{Resources: Resources{Cores: 1}, Region: "a"}
 	g.SetSupply("f", m, 10)
-	busy := g.join(Machine{Region: "a", Cores: 1})
+	busy := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
 	a, b, c := Place{Host: "s/a"}, Place{Host: "s/b"}, Place{Host: "s/c"}
 	g.submit(Task{User: "u"}, Job{Avoid: []Place{a, b}})

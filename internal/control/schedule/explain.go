@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/tess/api/resource"
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -11,7 +12,9 @@ import (
 type Wait struct {
 	Pilots int // that take work
 	// Each pilot that could never run the job is counted under the first thing it lacks.
-	LackTags, LackCores, LackMemory, LackDisk, LackTime, OtherUser, Reclaimable int
+	LackTags                         int
+	Lack                             [resource.Kinds]int
+	LackTime, OtherUser, Reclaimable int
 
 	Disk int64 // that a pilot must lend
 	// Time is what a pilot must have left: the job's limit, or else what it is expected to take.
@@ -67,15 +70,11 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	}
 	fitsIn := make([]bool, len(s.state.Regions))
 	for _, p := range s.state.Pilots {
-		switch m := p.Machine; {
+		switch lacking := n.WithDisk(w.Disk).Lacking(p.Machine.Resources); {
 		case !tags.TaggedBy(p.Shape):
 			w.LackTags++
-		case m.Cores < n.Cores:
-			w.LackCores++
-		case m.Memory < n.Memory:
-			w.LackMemory++
-		case m.Disk < w.Disk:
-			w.LackDisk++
+		case lacking < resource.Kinds:
+			w.Lack[lacking]++
 		case s.state.TimeLeft(p) < w.Time:
 			w.LackTime++
 		case p.Only != nil && p.Only != t.Owner:
@@ -85,7 +84,7 @@ func (s *Scheduler) Explain(spec Job) Wait {
 		default:
 			w.Fit++
 			fitsIn[p.Shape.Region.Index] = true
-			if p.Free.Cores >= max(n.Cores, 1) && p.Free.Memory >= n.Memory && p.Free.Disk >= n.Disk {
+			if p.Free.Cores > 0 && n.Within(p.Free.Resources) {
 				w.FitFree++
 			}
 		}

@@ -5,7 +5,7 @@ import "testing"
 // afterShortJobs returns a grid whose typical job takes a second.
 func afterShortJobs(t *testing.T) *rig {
 	g := newRig(t, Config{})
-	p := g.join(Machine{Region: "a", Cores: 4})
+	p := g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
 	g.submit(Task{User: "u"}, many(4, Job{})...)
 	for range g.match() {
 		g.finish(1)
@@ -16,7 +16,7 @@ func afterShortJobs(t *testing.T) *rig {
 
 func TestJobsOfUnknownLengthTakeIdleSteadySlotsFirstAndWaitForNone(t *testing.T) {
 	g := afterShortJobs(t)
-	spot, steady := g.join(Machine{Region: "a", Cores: 8, Reclaimable: true}), g.join(Machine{Region: "a", Cores: 2})
+	spot, steady := g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Reclaimable: true}), g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
 	g.submit(Task{User: "u"}, many(3, Job{})...)
 	g.settle()
 	on := map[uint64]int{}
@@ -38,9 +38,9 @@ func TestAJobThatHasLostAnHourInAllWaitsForASteadyMachine(t *testing.T) {
 		"a minute":   {[]float64{60}, false},
 	} {
 		g := afterShortJobs(t)
-		steady := g.join(Machine{Region: "a", Cores: 1})
+		steady := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 100_000}), steady})
-		g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
 		g.submit(Task{User: "u"}, Job{Interrupted: len(c.lost), Lost: c.lost})
 		for range 100 {
 			g.match()
@@ -54,7 +54,7 @@ func TestAJobThatHasLostAnHourInAllWaitsForASteadyMachine(t *testing.T) {
 
 func TestAnInterruptedJobNeedsAPilotWithAsMuchTimeAsItHasRun(t *testing.T) {
 	g := afterShortJobs(t)
-	g.join(Machine{Region: "a", Cores: 8, Deadline: g.state.Now + 600})
-	lasting := g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Deadline: g.state.Now + 600})
+	lasting := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Interrupted: 1, Lost: []float64{7200}}), lasting})
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.org/tess/api/resource"
+
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -23,22 +25,22 @@ func TestWarmFirstTakesTheWarmestAndThenAny(t *testing.T) {
 	cold := g.submit(Task{User: "u"}, reading(8, 9))
 	half := g.submit(Task{User: "u"}, reading(1, 9))
 	warm := g.submit(Task{User: "v"}, reading(1, 2))
-	p := g.join(Machine{Region: "a", Cores: 3})
+	p := g.join(Machine{Resources: Resources{Cores: 3}, Region: "a"})
 	g.expect([2]uint64{warm, p}, [2]uint64{half, p}, [2]uint64{cold, p})
 }
 
 func TestAJobGoesToTheIdleRegionThatHoldsItsInputs(t *testing.T) {
 	g := newRig(t, Config{Policy: "warm-first"})
-	g.join(Machine{Region: "a", Cores: 1})
-	b := g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	b := g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	g.hold("b", 1)
 	g.expect()
 	g.expect([2]uint64{g.submit(Task{User: "u"}, reading(1)), b})
 }
 
 func TestEachNeedRulesOutAPilot(t *testing.T) {
-	needs := Needs{Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Time: 500, Tags: []string{"gpu", "el9"}}
-	good := Machine{Region: "a", Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Deadline: 600, Tags: []string{"el9", "x", "gpu"}}
+	needs := Needs{Resources: Resources{Cores: 2, Memory: 4 * gib, Disk: 9 * gib}, Time: 500, Tags: []string{"gpu", "el9"}}
+	good := Machine{Resources: Resources{Cores: 2, Memory: 4 * gib, Disk: 9 * gib}, Region: "a", Deadline: 600, Tags: []string{"el9", "x", "gpu"}}
 	eachPolicy(t, func(t *testing.T, g *rig) {
 		g.hold("a")
 		task := g.submit(Task{User: "u"}, Job{Needs: needs})
@@ -56,7 +58,7 @@ func TestEachNeedRulesOutAPilot(t *testing.T) {
 			g.expect()
 		}
 		w := g.Explain(g.waiting[JobID{Task: task, Job: 0}])
-		if w.Fit != 0 || [...]int{w.LackCores, w.LackMemory, w.LackDisk, w.LackTime, w.LackTags, w.OtherUser} != [...]int{1, 1, 1, 1, 1, 1} {
+		if w.Fit != 0 || [...]int{w.Lack[resource.Cores], w.Lack[resource.Memory], w.Lack[resource.Disk], w.LackTime, w.LackTags, w.OtherUser} != [...]int{1, 1, 1, 1, 1, 1} {
 			t.Errorf("explained as %+v", w)
 		}
 		g.expect([2]uint64{task, g.join(good)})
@@ -65,13 +67,13 @@ func TestEachNeedRulesOutAPilot(t *testing.T) {
 
 func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		p := g.join(Machine{Region: "a", Cores: 1, Memory: gib})
-		parked := g.submit(Task{User: "u"}, many(100_000, Job{Needs: Needs{Memory: 9 * gib}})...)
+		p := g.join(Machine{Resources: Resources{Cores: 1, Memory: gib}, Region: "a"})
+		parked := g.submit(Task{User: "u"}, many(100_000, Job{Needs: Needs{Resources: Resources{Memory: 9 * gib}}})...)
 		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), p})
 		if g.reads != 1 {
 			t.Errorf("read %d jobs to bind one", g.reads)
 		}
-		g.expect([2]uint64{parked, g.join(Machine{Region: "a", Cores: 1, Memory: 9 * gib})})
+		g.expect([2]uint64{parked, g.join(Machine{Resources: Resources{Cores: 1, Memory: 9 * gib}, Region: "a"})})
 		if len(g.state.Window) > defaultWindow+chunk {
 			t.Errorf("the window holds %d jobs", len(g.state.Window))
 		}
@@ -80,7 +82,7 @@ func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
 
 func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		p := g.join(Machine{Region: "a", Cores: 1})
+		p := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		g.submit(Task{User: "u"}, many(2*defaultWindow, Job{})...)
 		g.match()
 		small := g.submit(Task{User: "u"}, Job{})
@@ -92,7 +94,7 @@ func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
 func TestSlotTimeFollowsWeights(t *testing.T) {
 	for _, policy := range Policies() {
 		g := newRig(t, Config{Policy: policy, Window: 400, GroupWeights: map[string]float64{"higgs": 4}})
-		g.join(Machine{Region: "a", Cores: 60})
+		g.join(Machine{Resources: Resources{Cores: 60}, Region: "a"})
 		lengths := map[uint64]float64{}
 		for i, user := range []Task{{User: "short"}, {User: "long"}, {User: "h1", Group: "higgs"}, {User: "h2", Group: "higgs"}} {
 			length := 100 * float64(1+i%2*3)
@@ -121,7 +123,7 @@ func TestSlotTimeFollowsWeights(t *testing.T) {
 
 func TestAUserRunsNoMoreThanTheLimit(t *testing.T) {
 	g := newRig(t, Config{MaxRunning: 2})
-	p := g.join(Machine{Region: "a", Cores: 8})
+	p := g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	task := g.submit(Task{User: "u"}, many(5, Job{})...)
 	g.expect([2]uint64{task, p}, [2]uint64{task, p})
 	g.finish(1)
@@ -130,10 +132,10 @@ func TestAUserRunsNoMoreThanTheLimit(t *testing.T) {
 
 func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		g.join(Machine{Region: "a", Cores: 4})
+		g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
 		g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true})...)
 		g.match()
-		wide := g.submit(Task{User: "wide"}, Job{Saves: true, Needs: Needs{Cores: 4}})
+		wide := g.submit(Task{User: "wide"}, Job{Saves: true, Needs: Needs{Resources: Resources{Cores: 4}}})
 		for range 16 { // one slot comes free at a time
 			g.Advance(g.state.Now + 25)
 			g.finish(100)
@@ -147,10 +149,10 @@ func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
 
 func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		g.join(Machine{Region: "home", Cores: 1})
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "home"})
 		task := g.submit(Task{User: "u"}, Job{Saves: true}, Job{Saves: true})
 		g.match()
-		away := g.join(Machine{Region: "away", Cores: 1})
+		away := g.join(Machine{Resources: Resources{Cores: 1}, Region: "away"})
 		g.Offer(Job{ID: AttemptID{JobID: JobID{Task: task, Job: 1}, Attempt: 2}, Saves: true, Resume: "home"})
 		g.expect()
 		if g.Due() > g.state.Now+2 {
@@ -163,18 +165,18 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 
 func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		bad := g.join(Machine{Region: "a", Cores: 1})
+		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		failed := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), bad})
 		g.finish(1)
-		other := g.join(Machine{Region: "a", Cores: 1})
+		other := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed, failed), other})
 	})
 }
 
 func TestAFailedJobGivesOtherMachinesTimeToBeHeard(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		bad := g.join(Machine{Region: "a", Cores: 1})
+		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		failed := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}, AvoidsUntil: g.state.Now + lease}
 		task := g.submit(Task{User: "u"}, failed)
 		g.expect()
@@ -185,8 +187,8 @@ func TestAFailedJobGivesOtherMachinesTimeToBeHeard(t *testing.T) {
 
 func TestAFailedJobWaitsForAMachineThatHasJustLostTouch(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		bad := g.join(Machine{Region: "a", Cores: 1})
-		g.RemovePilot(g.join(Machine{Region: "a", Cores: 1}))
+		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+		g.RemovePilot(g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"}))
 		task := g.submit(Task{User: "u"}, Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}})
 		g.expect()
 		g.Advance(g.state.Now + 2*lease)
@@ -198,7 +200,7 @@ func TestAFailedJobWaitsForAMachineWhoseCacheHasYetToBeHeard(t *testing.T) {
 	for _, heard := range []bool{true, false} {
 		g := newRig(t, Config{Links: links()})
 		g.hold("a", 1)
-		want, good := g.join(Machine{Region: "a", Cores: 8}), g.join(Machine{Region: "b", Cores: 1})
+		want, good := g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 		failed := reading(1)
 		failed.Avoid = []Place{g.state.Pilots[want].Machine.Place}
 		task := g.submit(Task{User: "u"}, failed)
@@ -215,20 +217,20 @@ func TestAFailedJobWaitsForAMachineWhoseCacheHasYetToBeHeard(t *testing.T) {
 
 func TestAJobRunsOnlyWhereItsSoftwareFitsButSharesThat(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		g.join(Machine{Region: "a", Cores: 2, Disk: 4 * gib})
-		task := g.submit(Task{User: "u", Software: 10 * gib}, many(2, Job{Needs: Needs{Disk: gib}})...)
+		g.join(Machine{Resources: Resources{Cores: 2, Disk: 4 * gib}, Region: "a"})
+		task := g.submit(Task{User: "u", Software: 10 * gib}, many(2, Job{Needs: Needs{Resources: Resources{Disk: gib}}})...)
 		g.expect()
-		large := g.join(Machine{Region: "a", Cores: 2, Disk: 12 * gib})
+		large := g.join(Machine{Resources: Resources{Cores: 2, Disk: 12 * gib}, Region: "a"})
 		g.expect([2]uint64{task, large}, [2]uint64{task, large})
 	})
 }
 
 func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})
-		g.join(Machine{Region: "a", Cores: 1, Disk: gib})
-		g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib, OneUser: true, User: "other"})
-		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.state.Pilots[only].Machine.Place}}
+		only := g.join(Machine{Resources: Resources{Cores: 1, Disk: 10 * gib}, Region: "a"})
+		g.join(Machine{Resources: Resources{Cores: 1, Disk: gib}, Region: "a"})
+		g.join(Machine{Resources: Resources{Cores: 1, Disk: 10 * gib}, Region: "a", OneUser: true, User: "other"})
+		failed := Job{Needs: Needs{Resources: Resources{Disk: 5 * gib}}, Avoid: []Place{g.state.Pilots[only].Machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), only})
 	})
 }
@@ -237,7 +239,7 @@ func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
-	bad, good := g.join(Machine{Region: "a", Cores: 32}), g.join(Machine{Region: "b", Cores: 1})
+	bad, good := g.join(Machine{Resources: Resources{Cores: 32}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	failed := reading(1)
 	failed.Avoid = slices.Repeat([]Place{g.state.Pilots[bad].Machine.Place}, 2)
 	task := g.submit(Task{User: "u"}, failed)
@@ -249,8 +251,8 @@ func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
 
 func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true, Site: "cloud"})
-		steady := g.join(Machine{Region: "a", Cores: 1})
+		spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true, Site: "cloud"})
+		steady := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		for range 20 { // the site takes its machines back within minutes
 			g.Reclaimed("cloud")
 		}
@@ -266,17 +268,17 @@ func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
 
 func TestAJobThatCannotSaveRisksAReclaimOnlyIfWaitingWouldCostMore(t *testing.T) {
 	g := newRig(t, Config{})
-	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
-	steady := g.join(Machine{Region: "a", Cores: 1})
+	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
+	steady := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 1800}), steady})
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 1800}), spot})
 }
 
 func TestFactoriesShareTheWorkThatFitsTheirPilots(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
-		g.submit(Task{User: "u"}, many(40, Job{Needs: Needs{Memory: 2 * gib}})...)
-		g.submit(Task{User: "u"}, many(99, Job{Needs: Needs{Memory: 9 * gib}})...)
-		m := Machine{Region: "a", Cores: 8, Memory: 8 * gib}
+		g.submit(Task{User: "u"}, many(40, Job{Needs: Needs{Resources: Resources{Memory: 2 * gib}}})...)
+		g.submit(Task{User: "u"}, many(99, Job{Needs: Needs{Resources: Resources{Memory: 9 * gib}}})...)
+		m := Machine{Resources: Resources{Cores: 8, Memory: 8 * gib}, Region: "a"}
 		g.SetSupply("f", m, 100)
 		alone := g.Wanted("f", m, state.Never)
 		g.SetSupply("g", m, 3)
@@ -296,7 +298,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 	for range 600 {
 		switch rng.IntN(9) {
 		case 0:
-			needs := Needs{Cores: 1 + rng.IntN(3), Memory: int64(rng.IntN(5)), Tags: []string{"a"}[:rng.IntN(4)/3]}
+			needs := Needs{Resources: Resources{Cores: 1 + rng.IntN(3), Memory: int64(rng.IntN(5))}, Tags: []string{"a"}[:rng.IntN(4)/3]}
 			jobs := make([]Job, 1+rng.IntN(30))
 			for i := range jobs {
 				jobs[i] = reading(rng.Uint64N(20), rng.Uint64N(20))
@@ -306,7 +308,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 			g.submit(Task{User: fmt.Sprint("u", rng.IntN(12)), Streams: rng.IntN(4) == 0}, jobs...)
 		case 1:
 			pilots = append(pilots, g.join(Machine{
-				Region: region(), Cores: 1 + rng.IntN(4), Memory: int64(rng.IntN(9)), Disk: int64(rng.IntN(9)),
+				Region: region(), Resources: Resources{Cores: 1 + rng.IntN(4), Memory: int64(rng.IntN(9)), Disk: int64(rng.IntN(9))},
 				Tags: []string{"a"}[:rng.IntN(2)], Reclaimable: rng.IntN(2) == 0,
 			}))
 		case 2:
@@ -358,11 +360,11 @@ func BenchmarkMatch(b *testing.B) {
 		g.hold(fmt.Sprint("r", f/100%12), f)
 	}
 	for i := range 20_000 {
-		g.join(Machine{Region: fmt.Sprint("r", i%12), Cores: 1, Memory: 1000})
+		g.join(Machine{Resources: Resources{Cores: 1, Memory: 1000}, Region: fmt.Sprint("r", i%12)})
 	}
 	for len(g.waiting) < 400_000+b.N {
 		jobs, first := make([]Job, 50), rng.Uint64N(1000)*100
-		needs := Needs{Cores: 1, Memory: int64(rng.IntN(500))}
+		needs := Needs{Resources: Resources{Cores: 1, Memory: int64(rng.IntN(500))}}
 		for i := range jobs {
 			jobs[i] = reading(first+2*uint64(i), first+2*uint64(i)+1)
 			jobs[i].Needs = needs
@@ -380,7 +382,7 @@ func BenchmarkMatch(b *testing.B) {
 
 func TestAMachineWhoseNetworkIsFullGetsWorkLast(t *testing.T) {
 	g := newRig(t, Config{})
-	full, free := g.join(Machine{Region: "a", Cores: 1}), g.join(Machine{Region: "a", Cores: 1})
+	full, free := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.SetCongested(full, true)
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), free})
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), full})
@@ -389,7 +391,7 @@ func TestAMachineWhoseNetworkIsFullGetsWorkLast(t *testing.T) {
 func TestTheWindowIsBoundedByInputsToo(t *testing.T) {
 	g := newRig(t, Config{Window: 100})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	files := make([]uint64, 500)
 	for i := range files {
 		files[i] = uint64(i)
@@ -403,14 +405,14 @@ func TestTheWindowIsBoundedByInputsToo(t *testing.T) {
 
 func TestALargeTaskSendsScoutsBeforeItsTurn(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "heavy"}, Job{Saves: true, Estimate: 5000})
 	g.match()
 	g.Advance(5000)
 	g.End(g.running[0].ID, nil)
 	g.submit(Task{User: "other"}, many(20, Job{Saves: true, Estimate: 100})...)
 	large := g.submit(Task{User: "heavy"}, many(400, Job{Saves: true, Estimate: 100})...)
-	g.join(Machine{Region: "a", Cores: 9})
+	g.join(Machine{Resources: Resources{Cores: 9}, Region: "a"})
 	scouts := 0
 	for _, b := range g.match() {
 		if b.ID.Task == large {
@@ -426,8 +428,8 @@ func TestWideJobsThatStartElsewhereDoNotKeepOneWaiting(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": 1, "b": 1}})
 	g.hold("a", 1)
 	g.hold("b", 2)
-	g.join(Machine{Region: "a", Cores: 2})
-	g.join(Machine{Region: "b", Cores: 2})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "b"})
 	narrow, wideA, wideB := reading(1), reading(1), reading(2)
 	narrow.Estimate, wideA.Estimate, wideB.Estimate, wideA.Needs.Cores, wideB.Needs.Cores = 10, 10, 10, 2, 2
 	g.submit(Task{User: "u"}, many(3000, narrow)...)

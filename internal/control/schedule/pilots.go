@@ -8,7 +8,7 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	if p == nil {
 		p = &state.Pilot{ID: id, Machine: m, SpareSince: s.state.Now}
 		p.Shape = s.state.JoinShape(p)
-		p.Free = state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, MachineDisk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
+		p.Free = state.Size{Resources: m.Resources, MachineDisk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
 		s.state.Pilots[id] = p
 		s.state.Refresh(p)
 	}

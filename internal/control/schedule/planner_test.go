@@ -60,8 +60,8 @@ func TestAColdJobIsStagedInOneRegionAndBoundOnlyOnceItIsThere(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
-	a := g.join(Machine{Region: "a", Cores: 1})
-	g.join(Machine{Region: "b", Cores: 1})
+	a := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	task := g.submit(Task{User: "u"}, reading(1, 2))
 	if bound := g.match(); len(bound) > 0 {
 		t.Fatalf("bound %v before its data", bound)
@@ -80,7 +80,7 @@ func TestAColdJobIsStagedInOneRegionAndBoundOnlyOnceItIsThere(t *testing.T) {
 func TestALinkTakesTheDensestFilesAndStaysWithTheirNeighbours(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 100})
+	g.join(Machine{Resources: Resources{Cores: 100}, Region: "a"})
 	var sparse, dense []Job
 	for f := range uint64(30) {
 		sparse = append(sparse, reading(100+f))
@@ -98,8 +98,8 @@ func TestWorkIsCopiedToARegionThatWouldRunDry(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2)
 	g.hold("b")
-	g.join(Machine{Region: "a", Cores: 2})
-	b := g.join(Machine{Region: "b", Cores: 2})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
+	b := g.join(Machine{Resources: Resources{Cores: 2}, Region: "b"})
 	g.submit(Task{User: "u"}, many(30, reading(1))...)
 	g.submit(Task{User: "u"}, many(200, reading(2))...)
 	if landed := g.carry("b", 1); landed[0] != 2 {
@@ -116,8 +116,8 @@ func TestARegionRunsFirstWhatIsReadyNowhereElse(t *testing.T) {
 	g.cramp("b", 1, 1)
 	g.submit(Task{User: "u"}, many(100, reading(1))...)
 	only := g.submit(Task{User: "u"}, many(100, reading(2))...)
-	a := g.join(Machine{Region: "a", Cores: 2})
-	g.join(Machine{Region: "b", Cores: 2})
+	a := g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "b"})
 	g.pass(5)
 	for range 20 {
 		g.finish(1000)
@@ -128,12 +128,12 @@ func TestARegionRunsFirstWhatIsReadyNowhereElse(t *testing.T) {
 }
 
 func TestDataGoesWhereAPilotFitsTheJob(t *testing.T) {
-	for name, needs := range map[string]Needs{"memory": {Memory: 2}, "disk": {Disk: 2}, "time": {Time: 5000}} {
+	for name, needs := range map[string]Needs{"memory": {Resources: Resources{Memory: 2}}, "disk": {Resources: Resources{Disk: 2}}, "time": {Time: 5000}} {
 		g := newRig(t, Config{Links: links()})
 		g.hold("a", 1)
 		g.hold("b")
-		g.join(Machine{Region: "a", Cores: 8, Memory: 1, Disk: 1, Deadline: 1000})
-		g.join(Machine{Region: "b", Cores: 1, Memory: 2, Disk: 2})
+		g.join(Machine{Resources: Resources{Cores: 8, Memory: 1, Disk: 1}, Region: "a", Deadline: 1000})
+		g.join(Machine{Resources: Resources{Cores: 1, Memory: 2, Disk: 2}, Region: "b"})
 		j := reading(1)
 		j.Needs = needs
 		g.submit(Task{User: "u"}, j)
@@ -146,7 +146,7 @@ func TestDataGoesWhereAPilotFitsTheJob(t *testing.T) {
 func TestASmallTaskGetsTheLinkBeforeMoreValuableFiles(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 10})
+	g.join(Machine{Resources: Resources{Cores: 10}, Region: "a"})
 	var hot []Job
 	for f := range uint64(50) {
 		hot = append(hot, many(50, reading(f))...)
@@ -162,7 +162,7 @@ func TestASmallTaskGetsTheLinkBeforeMoreValuableFiles(t *testing.T) {
 func TestWorkOfLittleValueIsStagedAfterTheStatedWait(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	var hot, lone []Job
 	for f := range uint64(40) {
 		j := reading(f)
@@ -183,7 +183,7 @@ func TestWorkOfLittleValueIsStagedAfterTheStatedWait(t *testing.T) {
 func TestSparseReadersRunWithoutStagingAsFarAsTheirMissesFit(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 1000})
+	g.join(Machine{Resources: Resources{Cores: 1000}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(1000) {
 		jobs = append(jobs, reading(f))
@@ -204,7 +204,7 @@ func TestAJobLargerThanTheCachesStillRuns(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.SetTraffic("a", Traffic{Capacity: 2 * gib})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1, 2, 3))
 	if bound := g.pass(2); len(bound) != 1 || len(g.ordered("a")) > 0 {
 		t.Errorf("bound %v", bound)
@@ -215,7 +215,7 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2, 3, 4)
 	g.hold("b", 4)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(5))
 	g.carry("a", 1)
 	g.match()
@@ -234,7 +234,7 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 func TestWhatAJobThatIsReadyNowhereHasSoFarIsKept(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1, 3, 4, 5))
 	g.pass(3)
 	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.state.Window[0].Home != nil {
@@ -246,7 +246,7 @@ func TestStagingGoesNoFurtherAheadThanTheCachesKeep(t *testing.T) {
 	g := newRig(t, Config{})
 	g.hold("a")
 	g.SetTraffic("a", Traffic{Capacity: 10 * gib})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(100) {
 		jobs = append(jobs, reading(f))
@@ -268,7 +268,7 @@ func TestALinkGoesOnPastAnOriginThatSendsNothing(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.origin = func(f uint64) string { return []string{"down", "up"}[f/100] }
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 10})
+	g.join(Machine{Resources: Resources{Cores: 10}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(50) {
 		jobs = append(jobs, many(10, reading(f))...)
@@ -284,8 +284,8 @@ func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
 	g := newRig(t, Config{Links: links(), Egress: map[string]float64{"": gib / 60}})
 	g.hold("a", 99)
 	g.hold("b")
-	g.join(Machine{Region: "a", Cores: 10, Memory: 10})
-	g.join(Machine{Region: "b", Cores: 10})
+	g.join(Machine{Resources: Resources{Cores: 10, Memory: 10}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 10}, Region: "b"})
 	var jobs []Job
 	for f := range uint64(20) {
 		jobs = append(jobs, many(10, reading(f))...)
@@ -302,7 +302,7 @@ func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
 
 func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 2})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
 	g.submit(Task{User: "heavy"}, Job{Saves: true, Estimate: 5000})
 	g.match()
 	g.Advance(5000)
@@ -318,7 +318,7 @@ func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
 
 func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	// A job takes 100 s a file, whatever its user says.
 	spec := func(i int) Job {
 		j := reading([]uint64{1, 2, 3, 4, 5, 6, 7}[:1+i%7]...)

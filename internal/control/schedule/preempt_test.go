@@ -17,10 +17,10 @@ func (g *rig) allSaved() {
 
 func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 	g := newRig(t, Config{})
-	p := g.join(Machine{Region: "a", Cores: 4})
+	p := g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
 	g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true, Estimate: 100})...)
 	g.match()
-	wide := g.submit(Task{User: "wide"}, many(50, Job{Saves: true, Estimate: 100, Needs: Needs{Cores: 4}})...)
+	wide := g.submit(Task{User: "wide"}, many(50, Job{Saves: true, Estimate: 100, Needs: Needs{Resources: Resources{Cores: 4}}})...)
 	for range 16 {
 		g.allSaved()
 		g.Advance(g.state.Now + 25)
@@ -41,14 +41,14 @@ func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 
 func TestAShortWaitForInputsDoesNotPinAJobThatOutlastsTheTypicalOne(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 2})
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
 	g.submit(Task{User: "narrow"}, many(state.SmallTask+1, Job{Saves: true, Estimate: 1})...)
 	for range state.SmallTask {
 		g.match()
 		g.finish(1)
 	}
 	g.match()
-	g.submit(Task{User: "wide"}, Job{Estimate: 1, Needs: Needs{Cores: 2}})
+	g.submit(Task{User: "wide"}, Job{Estimate: 1, Needs: Needs{Resources: Resources{Cores: 2}}})
 	const stalled = 5
 	for began := g.state.Now; g.state.Now < began+100*stalled; {
 		g.Advance(g.state.Now + 1)
@@ -68,7 +68,7 @@ func TestAShortWaitForInputsDoesNotPinAJobThatOutlastsTheTypicalOne(t *testing.T
 // lateLongJob submits a long job when all four slots' jobs are nearly done, and returns what is then bound.
 func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 4})
+	g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
 	g.submit(Task{User: "ada"}, many(state.SmallTask+4, running)...)
 	for range state.SmallTask {
 		g.match()
@@ -102,7 +102,7 @@ func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
 	heavy := g.submit(Task{User: "heavy"}, many(100, Job{Saves: true, Estimate: 10})...)
 	g.RecallRuns(heavy, 40, 40*500)
 	light := g.submit(Task{User: "light"}, many(100, Job{Saves: true, Estimate: 500})...)
-	g.expect([2]uint64{light, g.join(Machine{Region: "a", Cores: 1})})
+	g.expect([2]uint64{light, g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})})
 	if got := g.tasks[heavy].Waiting[0].Length; got != 500 {
 		t.Errorf("jobs that have taken 500 s are expected to take %g", got)
 	}
@@ -110,7 +110,7 @@ func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
 
 func TestALightUserIsNotStarvedByAShortQueueOfLongerJobs(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 100})
+	g.join(Machine{Resources: Resources{Cores: 100}, Region: "a"})
 	g.Recall("heavy", 1e8)
 	g.submit(Task{User: "heavy"}, many(150, Job{Saves: true, Estimate: 1000})...)
 	g.match()

@@ -11,12 +11,12 @@ import (
 func scattered(t *testing.T, loads ...int) (g *rig, pilots []uint64) {
 	g = newRig(t, Config{})
 	for _, n := range loads {
-		id := g.join(Machine{Region: "a", Cores: 4, Memory: 4 * gib})
+		id := g.join(Machine{Resources: Resources{Cores: 4, Memory: 4 * gib}, Region: "a"})
 		pilots = append(pilots, id)
 		for range n {
 			g.nextID++
 			attempt := AttemptID{JobID: JobID{Task: g.nextID}, Attempt: 1}
-			g.Adopt(id, Task{ID: attempt.Task, User: "u"}, Job{ID: attempt, Needs: Needs{Cores: 1, Memory: gib}, Saves: true, Estimate: 1e5}, 0)
+			g.Adopt(id, Task{ID: attempt.Task, User: "u"}, Job{ID: attempt, Needs: Needs{Resources: Resources{Cores: 1, Memory: gib}}, Saves: true, Estimate: 1e5}, 0)
 			g.SetMovable(attempt, 0)
 		}
 	}

@@ -27,7 +27,7 @@ func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
 	g.AddCache("small", "a")
 	g.SetTraffic("small", Traffic{Capacity: 3*gib + gib/2})
 	g.ranks["small"] = map[uint64]Rank{}
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(40) {
 		jobs = append(jobs, reading(f))
@@ -48,7 +48,7 @@ func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
 func TestAJobWaitsUntilItsInputsCanBePinned(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 3, 1, 2)
-	g.join(Machine{Region: "a", Cores: 8})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1, 2))
 	g.match()
 	g.submit(Task{User: "v", Streams: true}, reading(3), reading(4))
@@ -66,7 +66,7 @@ func TestRunningJobsLeaveRoomForCheckpoints(t *testing.T) {
 	g := newRig(t, Config{})
 	g.hold("a", 1, 2, 3, 4)
 	g.SetTraffic("a", Traffic{Capacity: 5 * gib, Pinnable: 3*gib + gib/2})
-	g.join(Machine{Region: "a", Cores: 8})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1), reading(2), reading(3), reading(4))
 	if bound := g.pass(3); len(bound) != 3 {
 		t.Errorf("%d jobs were bound where three files may be pinned", len(bound))
@@ -76,7 +76,7 @@ func TestRunningJobsLeaveRoomForCheckpoints(t *testing.T) {
 func TestAStreamedFileIsPinnedBeforeAnyOfItIsThere(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u", Streams: true}, reading(1))
 	if bound := g.pass(5); len(bound) != 1 || g.ranks["a"][1] != Pinned {
 		t.Fatalf("bound %v, with ranks %v", bound, g.ranks["a"])
@@ -91,7 +91,7 @@ func TestAStreamedFileIsPinnedBeforeAnyOfItIsThere(t *testing.T) {
 func TestAJobThatPassesThroughPinsNothing(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.cramp("a", 2, 1)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1, 2, 3))
 	if bound := g.pass(3); len(bound) != 1 || g.ranks["a"][1] == Pinned {
 		t.Errorf("bound %v, with ranks %v", bound, g.ranks["a"])
@@ -103,8 +103,8 @@ func TestARegionThatHasRefetchedEnoughLeavesTheNextToAnother(t *testing.T) {
 	g.hold("a", 2)
 	g.hold("b")
 	g.spend("a", 1)
-	g.join(Machine{Region: "a", Cores: 1})
-	g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	g.submit(Task{User: "u"}, reading(1, 2))
 	g.pass(5)
 	if a, b := g.ordered("a"), g.ordered("b"); len(a) > 0 || len(b) == 0 {
@@ -116,7 +116,7 @@ func TestARefetchThatNoRegionCanAffordGoesLastButGoes(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.spend("a", 1)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, append(many(50, reading(1)), reading(2), reading(3))...)
 	if landed := g.carry("a", 3); slices.Index(landed, 1) != 2 {
 		t.Errorf("files came in the order %v", landed)
@@ -127,7 +127,7 @@ func TestCachesFullOfUnfinishedJobsInputsGiveWayToOneWholeJob(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.cramp("a", 4, 1, 2, 3, 11)
 	g.spend("a", 9)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, slices.Concat(many(10, reading(1, 4, 5)), many(10, reading(2, 6, 7)), many(10, reading(3, 8, 10)), many(10, reading(11, 12, 13)))...)
 	g.pass(5)
 	ordered := g.ordered("a")
@@ -141,7 +141,7 @@ func TestAFrugalLinkTakesTheJobThatLetsMostGo(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2, 3)
 	g.spend("a", 9)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	// File 4 lets far more work start, but then it and file 3 must stay for the jobs that still lack 6. File 5 finishes with three files.
 	g.submit(Task{User: "u"}, slices.Concat(many(20, reading(3, 4)), many(20, reading(3, 4, 6, 7, 8, 10)), many(2, reading(1, 2, 5)))...)
 	if g.pass(5); !slices.Equal(g.ordered("a"), []uint64{5}) {
@@ -158,7 +158,7 @@ func (g *rig) stream(jobs ...Job) {
 func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 2, 1, 2)
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.stream(reading(1, 2, 3))
 	if bound := g.pass(10); len(bound) != 1 {
 		t.Errorf("bound %v", bound)
@@ -168,7 +168,7 @@ func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T)
 func TestStreamingJobsGetRoomForAllThatTheyRead(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 1)
-	g.join(Machine{Region: "a", Cores: 8})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	g.stream(reading(1), reading(2), reading(3), reading(4), reading(5), reading(6))
 	if bound := g.pass(10); len(bound) != 3 {
 		t.Errorf("%d jobs were bound in room for one file, and each may fetch 30%% of one", len(bound))
@@ -180,7 +180,7 @@ func TestStreamingJobsGetRoomForAllThatTheyRead(t *testing.T) {
 func (g *rig) oversized(files ...uint64) AttemptID {
 	g.hold("a")
 	g.SetTraffic("a", Traffic{Capacity: gib * 2 / 5})
-	g.join(Machine{Region: "a", Cores: 8})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	var jobs []Job
 	for _, f := range files {
 		jobs = append(jobs, reading(f))
@@ -217,7 +217,7 @@ func TestANewLeaderGivesBackTheRoomOfJobsThatShareAnOversizedInput(t *testing.T)
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.hold("a", 2)
 	g.SetTraffic("a", Traffic{Capacity: 2 * gib})
-	pilot, task := g.join(Machine{Region: "a", Cores: 8}), g.submit(Task{User: "u", Streams: true}, reading(2))
+	pilot, task := g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"}), g.submit(Task{User: "u", Streams: true}, reading(2))
 	job := reading(1)
 	job.Inputs[0].Size = 5 * gib
 	for n := range uint32(2) {

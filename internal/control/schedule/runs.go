@@ -21,7 +21,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	s.stager.Started(j, r)
 	s.drop(j)
 	s.start(j, p, g.Now)
-	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Cores: j.Need.Cores, Memory: j.Need.Memory, Disk: j.Need.Disk, Preempts: p.Leaving})
+	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources, Preempts: p.Leaving})
 	p.Leaving = nil
 }
 
@@ -174,7 +174,7 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 	}
 }
 
-// Release frees the cores and memory of an attempt whose program has ended.
+// Release frees the slot of an attempt whose program has ended.
 func (s *Scheduler) Release(id AttemptID) {
 	if r := s.runs[id]; r != nil && !r.Released {
 		r.Released, r.Held = true, s.state.Now-r.Started

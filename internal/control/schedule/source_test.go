@@ -13,10 +13,10 @@ func TestACopyComesFromAnotherRegionIfTheOriginHasACap(t *testing.T) {
 		g.hold("a", 99)
 		g.hold("b")
 		g.hold("c")
-		g.join(Machine{Region: "b", Cores: 10})
+		g.join(Machine{Resources: Resources{Cores: 10}, Region: "b"})
 		g.submit(Task{User: "u"}, many(10, reading(1))...)
 		g.pass(2)
-		g.join(Machine{Region: "c", Cores: 10, Memory: 1})
+		g.join(Machine{Resources: Resources{Cores: 10, Memory: 1}, Region: "c"})
 		j := reading(99)
 		j.Needs.Memory = 1
 		g.submit(Task{User: "u"}, j)
@@ -57,7 +57,7 @@ func (g *rig) sources(region string, slow ...string) (from []string) {
 func lending(t *testing.T, files uint64) *rig {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib / 10, "b": gib / 10}})
 	g.hold("b")
-	g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	var jobs []Job
 	for f := range files {
 		g.hold("a", f)
@@ -96,12 +96,12 @@ func TestAnInterruptedJobsInputsFollowItFromItsOldRegion(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
-	old := g.join(Machine{Region: "a", Cores: 1})
+	old := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	g.submit(Task{User: "u"}, reading(1))
 	j, id := reading(1), g.match()[0].ID
 	g.RemovePilot(old)
 	g.End(id, nil)
-	g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	j.ID, j.Interrupted = AttemptID{JobID: id.JobID, Attempt: 2}, 1
 	g.Offer(j)
 	if g.pass(3); !slices.Equal(g.sources("b"), []string{"a"}) {
@@ -132,7 +132,7 @@ func TestAnOrderThatItsOriginDoesNotAnswerGoesToARegion(t *testing.T) {
 func TestFilesOnTapeHoldUpNoOtherUser(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 10})
+	g.join(Machine{Resources: Resources{Cores: 10}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(50) {
 		jobs = append(jobs, many(10, reading(f))...)

@@ -21,6 +21,7 @@ type (
 	Place     = spec.Place
 	Input     = spec.Input
 	Source    = spec.Source
+	Resources = spec.Resources
 	Needs     = spec.Needs
 	Usage     = spec.Usage
 	Machine   = spec.Machine

@@ -8,7 +8,7 @@ import (
 func TestAJobThatStarvedWaitsInTheQueueForItsInput(t *testing.T) {
 	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.hold("a")
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	job := reading(1)
 	job.Starved = true
 	g.submit(Task{User: "u", Streams: true}, job)
@@ -27,13 +27,13 @@ func TestAJobThatKeepsFailingAtASiteTriesAnother(t *testing.T) {
 		var untried uint64
 		for i := range 4 {
 			place := Place{Host: fmt.Sprint("cut/host", i), Pilot: fmt.Sprint("p", i)}
-			if untried = g.join(Machine{Region: "a", Cores: 1, Place: place}); i < 3 {
+			if untried = g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Place: place}); i < 3 {
 				failed.Avoid = append(failed.Avoid, place)
 			}
 		}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), untried})
 		g.finish(1)
-		other := g.join(Machine{Region: "b", Cores: 1, Place: Place{Host: "sound/host", Pilot: "p"}})
+		other := g.join(Machine{Resources: Resources{Cores: 1}, Region: "b", Place: Place{Host: "sound/host", Pilot: "p"}})
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed, failed), other})
 	})
 }

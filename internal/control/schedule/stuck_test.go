@@ -8,7 +8,7 @@ import (
 func TestAPilotOfOneUserGetsTheirWorkHoweverLongItHasIdled(t *testing.T) {
 	for _, named := range []string{"u", ""} {
 		g := newRig(t, Config{})
-		p := g.join(Machine{Region: "a", Cores: 1, OneUser: true, User: named})
+		p := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", OneUser: true, User: named})
 		if named == "" {
 			first := g.submit(Task{User: "u"}, Job{})
 			g.expect([2]uint64{first, p})
@@ -28,7 +28,7 @@ func TestAPilotOfOneUserGetsTheirWorkHoweverLongItHasIdled(t *testing.T) {
 
 func TestAbsurdEstimatesLeaveTheSumsFinite(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	task := g.submit(Task{User: "u"}, Job{Estimate: 1e-40}, Job{Estimate: 1.8e9}, Job{Estimate: 1e300}, Job{Estimate: 1e-300})
 	for range 4 {
 		g.pass(5)
@@ -43,7 +43,7 @@ func TestAbsurdEstimatesLeaveTheSumsFinite(t *testing.T) {
 func TestJobsThatAreLargerThanTheCacheAllRunAndLeaveRoomForOthers(t *testing.T) {
 	g := newRig(t, Config{})
 	g.cramp("a", 2)
-	g.join(Machine{Region: "a", Cores: 8})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	var jobs []Job
 	for f := range uint64(12) {
 		jobs = append(jobs, Job{Estimate: 1e6, Inputs: []Input{{File: f + 1, Size: 3 * gib}}})
@@ -66,7 +66,7 @@ func TestJobsThatAreLargerThanTheCacheAllRunAndLeaveRoomForOthers(t *testing.T) 
 
 func TestAFullWindowTakesOnlySoManyInputsOfSmallTasks(t *testing.T) {
 	g := newRig(t, Config{Window: 10})
-	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	wide := Job{Inputs: make([]Input, 10_000)}
 	for i := range wide.Inputs {
 		wide.Inputs[i].File = uint64(i + 1)

@@ -6,7 +6,7 @@ func TestSlotsStayWithTheirUsersOnlyWhileThatIsAboutFair(t *testing.T) {
 	const slots, users, rounds = 8, 12, 3000
 	g := newRig(t, Config{})
 	for range slots {
-		g.join(Machine{Region: "a", Cores: 1})
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	}
 	for u := range users {
 		g.submit(Task{User: string(rune('a' + u))}, many(rounds, Job{})...)

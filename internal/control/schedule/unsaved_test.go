@@ -24,13 +24,13 @@ func TestWorkThatWouldGoAnHourUnsavedWaitsForASteadyMachine(t *testing.T) {
 		"frequent saves":             {Saving{Every: 600}, Job{Saves: true, Estimate: 36_000}, false},
 		"a short job and rare saves": {Saving{Every: 7200}, Job{Saves: true, Estimate: 600}, false},
 		"named sites":                {Saving{}, Job{Estimate: 3600, Needs: Needs{Tags: atSite}}, false},
-		"too large for the other":    {Saving{}, Job{Estimate: 36_000, Needs: Needs{Disk: gib}}, false},
+		"too large for the other":    {Saving{}, Job{Estimate: 36_000, Needs: Needs{Resources: Resources{Disk: gib}}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t, Config{})
-			steady := g.join(Machine{Region: "a", Cores: 1, Tags: atSite})
+			steady := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Tags: atSite})
 			g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 100_000}), steady})
-			spot := g.join(Machine{Region: "a", Cores: 20, Disk: 20 * gib, Reclaimable: true, Site: "cloud", Tags: atSite})
+			spot := g.join(Machine{Resources: Resources{Cores: 20, Disk: 20 * gib}, Region: "a", Reclaimable: true, Site: "cloud", Tags: atSite})
 			task := g.submit(Task{User: "u", Saving: c.saving}, many(20, c.job)...)
 			g.match()
 			for range 100 {
@@ -46,8 +46,8 @@ func TestWorkThatWouldGoAnHourUnsavedWaitsForASteadyMachine(t *testing.T) {
 
 func TestASteadyMachineThatServesAnotherUserStrandsNoJob(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 1, OneUser: true, User: "other"})
-	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", OneUser: true, User: "other"})
+	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
 	g.submit(Task{User: "u"}, Job{Estimate: 36_000})
 	for range 1000 {
 		g.Advance(g.state.Now + 10*lease)
@@ -64,8 +64,8 @@ func TestUnsavedWorkTakesAnIdleSteadySlotFirst(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t, Config{})
 			g.hold("a")
-			g.join(Machine{Region: "a", Cores: 4, Reclaimable: true})
-			steady := g.join(Machine{Region: "a", Cores: 4})
+			g.join(Machine{Resources: Resources{Cores: 4}, Region: "a", Reclaimable: true})
+			steady := g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
 			g.submit(Task{User: "u", Saving: Saving{ByStep: true}}, many(4, job)...)
 			g.match()
 			g.hold("a", 1)
@@ -86,8 +86,8 @@ func TestALongJobsInputsGoToWhereTheSteadyMachinesAre(t *testing.T) {
 	g := newRig(t, Config{})
 	g.hold("a", 1)
 	g.hold("b")
-	g.join(Machine{Region: "a", Cores: 4, Reclaimable: true})
-	steady := g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 4}, Region: "a", Reclaimable: true})
+	steady := g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	task := g.submit(Task{User: "u"}, Job{Estimate: 36_000, Inputs: []Input{{File: 1, Size: gib, End: 1}}})
 	g.expect()
 	if j := g.state.Window[0]; j.Home != g.state.Region("b") {
@@ -99,7 +99,7 @@ func TestALongJobsInputsGoToWhereTheSteadyMachinesAre(t *testing.T) {
 
 func TestANewLeaderHearsOfAllMachinesBeforeItRisksALongJob(t *testing.T) {
 	g := newRig(t, Config{})
-	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
 	task := g.submit(Task{User: "u"}, Job{Estimate: 36_000})
 	g.tasks[task].Submitted = -1
 	g.expect()
@@ -111,19 +111,19 @@ func TestALongJobLeavesTheOnlySteadyMachineIfItFailedThere(t *testing.T) {
 	for _, estimate := range []float64{1800, 7200} {
 		g := newRig(t, Config{})
 		g.hold("a")
-		bad := g.join(Machine{Region: "a", Cores: 1})
-		spot := g.join(Machine{Region: "a", Cores: 2, Reclaimable: true})
+		bad := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+		spot := g.join(Machine{Resources: Resources{Cores: 2}, Region: "a", Reclaimable: true})
 		failed := Job{Estimate: estimate, Avoid: []Place{g.state.Pilots[bad].Machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), spot})
-		other := g.join(Machine{Region: "a", Cores: 1})
+		other := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), other})
 	}
 }
 
 func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.T) {
 	g := newRig(t, Config{})
-	g.SetSupply("f", Machine{Region: "a", Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, 10)
-	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	g.SetSupply("f", Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}, 10)
+	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
 	task, began := g.submit(Task{User: "u"}, Job{Estimate: 7200}), g.state.Now
 	for g.state.Now < began+7000 {
 		g.expect()
@@ -135,8 +135,8 @@ func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.
 
 func TestJobsDoNotWaitBesideIdleSlotsForOneBusySteadySlotElsewhere(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Region: "a", Cores: 8, Reclaimable: true})
-	g.join(Machine{Region: "b", Cores: 1})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Reclaimable: true})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	g.submit(Task{User: "u"}, many(6, Job{})...)
 	g.match()
 	for range 4 {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/api/resource"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -26,12 +27,12 @@ const (
 
 // A size is the most that some pilots have had. A zero is unknown.
 type size struct {
-	memory, disk int64
-	seconds      float64
+	resource.Vector
+	seconds float64
 }
 
 func (s size) widened(o size) size {
-	return size{max(s.memory, o.memory), max(s.disk, o.disk), max(s.seconds, o.seconds)}
+	return size{s.Max(o.Vector), max(s.seconds, o.seconds)}
 }
 
 // experience is what a factory has learned since it started.
@@ -64,8 +65,8 @@ func (x *experience) learn(answer *api.OfferResponse, joins int) (tested bool) {
 	if joins-x.newerSince >= remembered {
 		x.older, x.newer, x.newerSince = x.newer, size{}, joins
 	}
-	x.newer = x.newer.widened(size{largest.GetTotal().GetMemoryBytes(), largest.GetTotal().GetDiskBytes(), answer.GetLongestS()})
-	if now := x.most(); now.memory/2 > before.memory || now.disk/2 > before.disk || now.seconds/2 > before.seconds {
+	x.newer = x.newer.widened(size{largest.GetTotal().Vector(), answer.GetLongestS()})
+	if now := x.most(); !now.Within(before.Plus(1, before.Vector)) || now.seconds/2 > before.seconds {
 		x.trials = 0
 	}
 	return tested
@@ -81,6 +82,7 @@ func least[T int64 | float64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a))
 // request describes a pilot like those that have joined, or for a trial, the best that the site's file allows.
 func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRequest {
 	p, had := f.cfg.Pilot, f.seen.most()
+	asked := resource.Vector{Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk)}
 	tags := slices.Concat(f.cfg.tags, f.seen.tags)
 	if trial {
 		had = size{}
@@ -95,14 +97,15 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 		}
 	}
 	if f.seen.joins == 0 { // those that it has heard are old, and may be of another file
-		had.seconds, had.memory, had.disk = 0, cmp.Or(int64(p.Memory), had.memory), cmp.Or(int64(p.Disk), had.disk)
+		had = size{Vector: asked.Or(had.Vector)}
 	}
+	had.Cores = asked.Cores // which a pilot lends whatever its machine has
 	return &api.OfferRequest{
 		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
 		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"),
 		Machine: &api.Machine{
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
-			Total: &api.Resources{Cores: uint32(p.Cores), MemoryBytes: least(int64(p.Memory), had.memory), DiskBytes: least(int64(p.Disk), had.disk)},
+			Total: api.NewResources(asked.Or(had.Vector).Min(had.Or(asked))),
 		},
 	}
 }

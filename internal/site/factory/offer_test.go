@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/api/resource"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -23,8 +24,11 @@ func (fits demand) Offer(_ context.Context, req *api.OfferRequest) (*api.OfferRe
 
 func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
 	const lendable = 10
-	enough := size{memory: 16e9, disk: 100e9, seconds: 11 * 3600}
-	for lack, had := range map[string]size{"memory": {8e9, 100e9, 11 * 3600}, "disk": {16e9, 1e8, 11 * 3600}, "time": {16e9, 100e9, 3600}, "a little time": {16e9, 100e9, 5*3600 - 0.5}} {
+	enough := size{resource.Vector{Memory: 16e9, Disk: 100e9}, 11 * 3600}
+	for lack, had := range map[string]size{
+		"memory": {resource.Vector{Memory: 8e9, Disk: 100e9}, 11 * 3600}, "disk": {resource.Vector{Memory: 16e9, Disk: 1e8}, 11 * 3600},
+		"time": {resource.Vector{Memory: 16e9, Disk: 100e9}, 3600}, "a little time": {resource.Vector{Memory: 16e9, Disk: 100e9}, 5*3600 - 0.5},
+	} {
 		cfg := &Config{Cycle: units.Duration(time.Second), Pilot: PilotConfig{Cores: 4, Memory: 16e9, Time: units.Duration(12 * time.Hour)}}
 		f := &Factory{policy: policy{cfg: cfg}, demand: demand(func(req *api.OfferRequest) bool {
 			total := req.GetMachine().GetTotal()
@@ -39,7 +43,7 @@ func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
 				f.seen.learn(answer, f.joins)
 				if n := int(answer.GetWanted()); n > 0 {
 					started, f.joins = started+n, f.joins+n
-					largest := &api.Machine{Tags: []string{"t"}, Total: &api.Resources{MemoryBytes: had.memory, DiskBytes: had.disk}}
+					largest := &api.Machine{Tags: []string{"t"}, Total: &api.Resources{MemoryBytes: had.Memory, DiskBytes: had.Disk}}
 					f.seen.learn(&api.OfferResponse{Largest: largest, LongestS: had.seconds}, f.joins)
 				}
 			}

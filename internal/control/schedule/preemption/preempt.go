@@ -45,7 +45,7 @@ func (p *Preempter) roomOn(pl *state.Pilot, j *state.Job, givesWay func(*state.R
 	free := pl.Free
 	free.Time, free.Life = p.TimeLeft(pl), p.Life(pl.Shape)
 	for i, v := range leaving {
-		free.Cores, free.Memory = free.Cores+v.Job.Need.Cores, free.Memory+v.Job.Need.Memory
+		free.Resources = free.Plus(1, v.Job.Need.Slot())
 		if j.Need.Fits(free) {
 			return leaving[:i+1]
 		}
@@ -68,7 +68,7 @@ func (p *Preempter) MakeRoom(pl *state.Pilot) (leaving []*state.Run) {
 	free := pl.Free
 	for _, v := range pl.Runs {
 		if !j.Need.Fits(free) && narrower(v) && !v.Job.Express && v.Left > p.Length/5 && p.trim(v, 0) {
-			free.Cores, free.Memory = free.Cores+v.Job.Need.Cores, free.Memory+v.Job.Need.Memory
+			free.Resources = free.Plus(1, v.Job.Need.Slot())
 		}
 	}
 	return nil

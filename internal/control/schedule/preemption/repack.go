@@ -100,7 +100,5 @@ func lodge(runs []*state.Run, hosts []*vacancy) bool {
 
 func (v *vacancy) admit(j *state.Job, times int) {
 	v.guests += times
-	v.room.Cores -= times * j.Need.Cores
-	v.room.Memory -= int64(times) * j.Need.Memory
-	v.room.Disk -= int64(times) * j.Need.Disk
+	v.room.Resources = v.room.Plus(-times, j.Need.Resources)
 }

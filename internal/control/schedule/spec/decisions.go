@@ -4,13 +4,12 @@ import "math"
 
 // Binding proposes that a pilot run an attempt.
 type Binding struct {
-	ID           AttemptID
-	End          uint32 // it runs steps ID.Piece to End-1 of a unit that waited. The rest of that unit goes on waiting.
-	Steps        uint32 // of the whole job
-	Pilot        uint64
-	Cores        int
-	Memory, Disk int64
-	// Preempts are attempts on the pilot that must be asked to save and leave. Their cores and memory count as free already.
+	ID    AttemptID
+	End   uint32 // it runs steps ID.Piece to End-1 of a unit that waited. The rest of that unit goes on waiting.
+	Steps uint32 // of the whole job
+	Pilot uint64
+	Resources
+	// Preempts are attempts on the pilot that must be asked to save and leave. Their slots count as free already.
 	Preempts []AttemptID
 }
 

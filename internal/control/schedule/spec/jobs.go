@@ -1,6 +1,13 @@
 package spec
 
-import "strings"
+import (
+	"strings"
+
+	"example.org/tess/api/resource"
+)
+
+// Resources is what a job needs, or a machine has.
+type Resources = resource.Vector
 
 // JobID names a job, or one of its pieces.
 type JobID struct {
@@ -98,11 +105,9 @@ type Source interface {
 
 // Needs is what a job asks of a machine.
 type Needs struct {
-	Cores  int
-	Memory int64
-	Disk   int64
-	Time   float64 // that the pilot must have left; 0 is any
-	Tags   []string
+	Resources
+	Time float64 // that the pilot must have left; 0 is any
+	Tags []string
 }
 
 // Usage is what an attempt was measured to do.
@@ -116,14 +121,13 @@ type Usage struct {
 // Machine describes a pilot. Only Deadline and User may change while it lives.
 type Machine struct {
 	Place
-	Region       string
-	Cores        int
-	Memory, Disk int64
-	Tags         []string
-	Reclaimable  bool
-	Pieces       bool    // it can run a piece of a job, and give up steps
-	Site         string  // whose machines are taken back at one rate
-	Deadline     float64 // when its time ends; 0 is never
-	OneUser      bool    // serves only the user of its first job
-	User         string  // that user, if it has had one
+	Region string
+	Resources
+	Tags        []string
+	Reclaimable bool
+	Pieces      bool    // it can run a piece of a job, and give up steps
+	Site        string  // whose machines are taken back at one rate
+	Deadline    float64 // when its time ends; 0 is never
+	OneUser     bool    // serves only the user of its first job
+	User        string  // that user, if it has had one
 }

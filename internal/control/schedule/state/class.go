@@ -5,16 +5,18 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"example.org/tess/api/resource"
+	"example.org/tess/internal/control/schedule/spec"
 )
 
 // Size is a demand or an offer in a form that is quick to compare.
 type Size struct {
-	Cores        int
-	Memory, Disk int64
-	MachineDisk  int64 // that the pilot lends in all
-	Time         float64
-	Life         float32 // the mean time until the machine is reclaimed
-	Tags         uint64  // a Bloom filter, good for ruling out; the class has the tags themselves
+	spec.Resources
+	MachineDisk int64 // that the pilot lends in all
+	Time        float64
+	Life        float32 // the mean time until the machine is reclaimed
+	Tags        uint64  // a Bloom filter, good for ruling out; the class has the tags themselves
 }
 
 // NarrowBit marks jobs that fit any slot; an offer without it asks for a more demanding one. No tag hashes to it.
@@ -25,21 +27,21 @@ const PiecesTag = "\x01pieces"
 
 // nothing returns the size that fits no offer, which is the identity of least.
 func nothing() Size {
-	return Size{math.MaxInt, math.MaxInt64, math.MaxInt64, math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
+	var most [resource.Kinds]int64
+	for kind := range most {
+		most[kind] = math.MaxInt64
+	}
+	return Size{resource.FromEntries(most), math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
 }
 
 // Fits reports whether an offer covers n.
 func (n Size) Fits(offer Size) bool {
-	return n.Cores <= offer.Cores && n.Memory <= offer.Memory && n.Disk <= offer.Disk && n.MachineDisk <= offer.MachineDisk &&
-		n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0
+	return n.Within(offer.Resources) && n.MachineDisk <= offer.MachineDisk && n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0
 }
 
 // Least returns a size that fits every offer that n or m fits.
 func (n Size) Least(m Size) Size {
-	return Size{
-		min(n.Cores, m.Cores), min(n.Memory, m.Memory), min(n.Disk, m.Disk), min(n.MachineDisk, m.MachineDisk),
-		min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags,
-	}
+	return Size{n.Min(m.Resources), min(n.MachineDisk, m.MachineDisk), min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags}
 }
 
 func tagBits(tags []string) (bits uint64) {
@@ -51,7 +53,7 @@ func tagBits(tags []string) (bits uint64) {
 	return bits
 }
 
-// A class is the jobs that need the same cores, memory and tags. Disk and time vary with each job's
+// A class is the jobs that need the same slot and tags. Disk and time vary with each job's
 // inputs, so they are checked job by job instead of splitting classes.
 type Class struct {
 	classKey
@@ -63,8 +65,7 @@ type Class struct {
 }
 
 type classKey struct {
-	Cores  int
-	memory int64
+	Slot   spec.Resources
 	tagKey string
 }
 
@@ -72,15 +73,16 @@ func tagKey(tags []string) string {
 	return strings.Join(slices.Sorted(slices.Values(tags)), "\x00")
 }
 
-func keyOf(cores int, memory int64, tags []string) classKey {
-	return classKey{max(cores, 1), memory, tagKey(tags)}
+func keyOf(n spec.Needs) classKey {
+	n.Cores = max(n.Cores, 1)
+	return classKey{n.Slot(), tagKey(n.Tags)}
 }
 
-func (s *Grid) class(cores int, memory int64, tags []string) *Class {
-	key := keyOf(cores, memory, tags)
+func (s *Grid) class(n spec.Needs) *Class {
+	key := keyOf(n)
 	c := s.classes[key]
 	if c == nil {
-		c = &Class{classKey: key, Tags: tags, Bits: tagBits(tags)}
+		c = &Class{classKey: key, Tags: n.Tags, Bits: tagBits(n.Tags)}
 		s.classes[key] = c
 		s.classList = append(s.classList, c)
 		for _, r := range s.Regions {
@@ -96,7 +98,7 @@ func (s *Grid) class(cores int, memory int64, tags []string) *Class {
 
 // Fits reports whether an empty pilot of a shape could run the class.
 func (c *Class) Fits(sh *Shape) bool {
-	return c.Cores <= sh.Cores && c.memory <= sh.memory && c.Bits&^sh.Bits == 0 && c.TaggedBy(sh)
+	return c.Slot.Within(sh.Slot) && c.Bits&^sh.Bits == 0 && c.TaggedBy(sh)
 }
 
 // TaggedBy reports whether a shape has all the class's tags.

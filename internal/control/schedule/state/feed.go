@@ -35,10 +35,10 @@ const (
 
 // Feed returns u's feed for some needs, and makes it if it is new.
 func (s *Grid) Feed(u *User, n spec.Needs) *feed {
-	if len(u.feeds) >= exactFeeds && u.feeds[s.classes[keyOf(n.Cores, n.Memory, n.Tags)]] == nil {
+	if len(u.feeds) >= exactFeeds && u.feeds[s.classes[keyOf(n)]] == nil {
 		n.Memory = s.coarse(n.Memory)
 	}
-	c := s.class(n.Cores, n.Memory, n.Tags)
+	c := s.class(n)
 	f := u.feeds[c]
 	if f == nil {
 		f = &feed{User: u, Class: c, pos: -1}
@@ -54,8 +54,8 @@ func (s *Grid) coarse(memory int64) int64 {
 	rounded := memory >> spare << spare
 	for _, r := range s.Regions {
 		for _, sh := range r.shapes {
-			if sh.memory < memory {
-				rounded = max(rounded, sh.memory+1)
+			if sh.Slot.Memory < memory {
+				rounded = max(rounded, sh.Slot.Memory+1)
 			}
 		}
 	}

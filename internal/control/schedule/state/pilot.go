@@ -39,15 +39,13 @@ type offerKey struct {
 	shape      *Shape
 	only       *User
 	Congested  bool
-	cores      int
-	memory     int64
+	slot       spec.Resources
 	disk, time int // powers of two
 }
 
-// Occupy changes what p has free by so many times the cores and memory of j.
+// Occupy changes what p has free by so many times the slot of j.
 func (p *Pilot) Occupy(j *Job, times int) {
-	p.Free.Cores -= times * j.Need.Cores
-	p.Free.Memory -= int64(times) * j.Need.Memory
+	p.Free.Resources = p.Free.Plus(-times, j.Need.Slot())
 	if !p.Gone {
 		p.Shape.Region.Busy += times * j.Need.Cores
 		p.Shape.free(-times * j.Need.Cores)
@@ -66,7 +64,7 @@ func (s *Grid) Refresh(p *Pilot) {
 
 // Vacant is what p would have free if it ran nothing.
 func (s *Grid) Vacant(p *Pilot) Size {
-	return Size{p.Machine.Cores, p.Machine.Memory, p.Machine.Disk, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags}
+	return Size{p.Machine.Resources, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags}
 }
 
 // TimeLeft is how long p has until its allocation ends.
@@ -80,7 +78,7 @@ func (s *Grid) TimeLeft(p *Pilot) float64 {
 // JoinOffer leaves p waiting with its like.
 func (s *Grid) JoinOffer(p *Pilot) {
 	r := p.Shape.Region
-	key := offerKey{p.Shape, p.Only, p.Congested, p.Free.Cores, p.Free.Memory, bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
+	key := offerKey{p.Shape, p.Only, p.Congested, p.Free.Slot(), bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
 	o := r.offerByKey[key]
 	if o == nil {
 		o = &offer{offerKey: key}
@@ -167,7 +165,7 @@ func (s *Grid) SteadyFreeFor(j *Job, r *Region) int {
 		}
 		if o.shape.Site == nil && (o.only != nil && o.only != j.Task.Owner || !j.Class.Fits(o.shape) ||
 			!slices.ContainsFunc(o.Pilots[:min(len(o.Pilots), sampled)], fits)) {
-			free -= o.cores * len(o.Pilots)
+			free -= o.slot.Cores * len(o.Pilots)
 		}
 	}
 	return free

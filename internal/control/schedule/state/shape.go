@@ -9,7 +9,7 @@ import (
 	"example.org/tess/internal/control/schedule/spec"
 )
 
-// A shape is the pilots of one region that have the same cores, memory and tags.
+// A shape is the pilots of one region that have the same resources, but for disk, and the same tags.
 type Shape struct {
 	shapeKey
 	tags []string
@@ -23,21 +23,20 @@ type Shape struct {
 	hosts     map[string]int
 }
 
-// limits are the most memory and disk and the latest deadline among some pilots.
+// limits are the most of each resource and the latest deadline among some pilots.
 type limits struct {
-	Memory   int64
-	Disk     int64
+	most     spec.Resources
 	Deadline float64
 }
 
 // Widen raises l to cover o.
 func (l *limits) Widen(o limits) {
-	l.Memory, l.Disk, l.Deadline = max(l.Memory, o.Memory), max(l.Disk, o.Disk), max(l.Deadline, o.Deadline)
+	l.most, l.Deadline = l.most.Max(o.most), max(l.Deadline, o.Deadline)
 }
 
-// HasRoom reports whether l has the memory and disk for j.
+// HasRoom reports whether l has the resources for j.
 func (l *limits) HasRoom(j *Job) bool {
-	return j.Need.Memory <= l.Memory && j.Need.MachineDisk <= l.Disk
+	return j.Need.WithDisk(j.Need.MachineDisk).Within(l.most)
 }
 
 // HasTime reports whether l's deadline leaves the time that j needs.
@@ -46,7 +45,7 @@ func (l *limits) HasTime(j *Job, now float64) bool {
 }
 
 // LimitsOf returns those of one machine.
-func LimitsOf(m spec.Machine) limits { return limits{m.Memory, m.Disk, cmp.Or(m.Deadline, Never)} }
+func LimitsOf(m spec.Machine) limits { return limits{m.Resources, cmp.Or(m.Deadline, Never)} }
 
 // ReviewLimits narrows the limits of shapes to those of the pilots that are left.
 func (s *Grid) ReviewLimits() {
@@ -77,7 +76,7 @@ func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
 	if m.Pieces {
 		m.Tags = append(slices.Clip(m.Tags), PiecesTag)
 	}
-	key := shapeKey{r, nil, classKey{m.Cores, m.Memory, tagKey(m.Tags)}}
+	key := shapeKey{r, nil, classKey{m.Slot(), tagKey(m.Tags)}}
 	if m.Reclaimable {
 		if s.Sites[m.Site] == nil {
 			s.Sites[m.Site] = &forecast.Reclaims{}
@@ -110,7 +109,7 @@ func (s *Grid) JoinShape(p *Pilot) *Shape {
 	s.Version++
 	sh.hosts[m.Host]++
 	s.countShape(sh, 1)
-	sh.free(sh.Cores)
+	sh.free(sh.Slot.Cores)
 	return sh
 }
 
@@ -156,11 +155,11 @@ func (s *Grid) refit(c *Class) {
 }
 
 func (s *Grid) countShape(sh *Shape, sign int) {
-	sh.Region.Cores += sign * sh.Cores
-	s.Cores += sign * sh.Cores
-	s.memory += float64(sign) * float64(sh.memory)
+	sh.Region.Cores += sign * sh.Slot.Cores
+	s.Cores += sign * sh.Slot.Cores
+	s.memory += float64(sign) * float64(sh.Slot.Memory)
 	if sh.Site == nil {
-		sh.Region.Steady += sign * sh.Cores
+		sh.Region.Steady += sign * sh.Slot.Cores
 	} else {
 		sh.Site.Update(s.Now, s.AssumedLife())
 		sh.Site.Machines += sign
@@ -185,7 +184,7 @@ func (s *Grid) Life(sh *Shape) float32 {
 type reach struct {
 	version int
 	cores   float64
-	most    []limits // by region, over the shapes that it fits; negative if there are none
+	most    []limits // by region, over the shapes that it fits; zero if there are none
 }
 
 // reach returns c's, which is worked out again when the shapes have changed.
@@ -193,11 +192,11 @@ func (s *Grid) reach(c *Class) *reach {
 	if c.reach.version != s.Version || len(c.reach.most) != len(s.Regions) {
 		c.reach = reach{version: s.Version, most: c.reach.most[:0]}
 		for range s.Regions {
-			c.reach.most = append(c.reach.most, limits{Disk: -1})
+			c.reach.most = append(c.reach.most, limits{})
 		}
 		for _, sh := range c.Shapes {
 			c.reach.most[sh.Region.Index].Widen(sh.limits)
-			c.reach.cores += float64(sh.Cores) * (float64(sh.Pilots) + float64(sh.Potential)/2)
+			c.reach.cores += float64(sh.Slot.Cores) * (float64(sh.Pilots) + float64(sh.Potential)/2)
 		}
 	}
 	return &c.reach
