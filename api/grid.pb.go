@@ -581,6 +581,7 @@ type Settings struct {
 	OutputQuotaBytes  int64                  `protobuf:"varint,8,opt,name=output_quota_bytes,json=outputQuotaBytes,proto3" json:"output_quota_bytes,omitempty"`      // per user; 0 is no limit
 	MaxOutputBytes    int64                  `protobuf:"varint,9,opt,name=max_output_bytes,json=maxOutputBytes,proto3" json:"max_output_bytes,omitempty"`            // per job; 100 GB
 	MaxLogBytes       int64                  `protobuf:"varint,10,opt,name=max_log_bytes,json=maxLogBytes,proto3" json:"max_log_bytes,omitempty"`                    // per stream; 10 MB
+	Copies            uint32                 `protobuf:"varint,20,opt,name=copies,proto3" json:"copies,omitempty"`                                                   // of each object on the stores; 0 is 2
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -681,6 +682,13 @@ func (x *Settings) GetMaxOutputBytes() int64 {
 func (x *Settings) GetMaxLogBytes() int64 {
 	if x != nil {
 		return x.MaxLogBytes
+	}
+	return 0
+}
+
+func (x *Settings) GetCopies() uint32 {
+	if x != nil {
+		return x.Copies
 	}
 	return 0
 }
@@ -2604,7 +2612,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12egress_bytes_per_s\x18\x02 \x01(\x01R\x0fegressBytesPerS\"3\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xf4\x02\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x8c\x03\n" +
 	"\bSettings\x12\x17\n" +
 	"\alease_s\x18\x01 \x01(\x01R\x06leaseS\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x1e\n" +
@@ -2618,7 +2626,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12output_quota_bytes\x18\b \x01(\x03R\x10outputQuotaBytes\x12(\n" +
 	"\x10max_output_bytes\x18\t \x01(\x03R\x0emaxOutputBytes\x12\"\n" +
 	"\rmax_log_bytes\x18\n" +
-	" \x01(\x03R\vmaxLogBytes\"\xe1\x01\n" +
+	" \x01(\x03R\vmaxLogBytes\x12\x16\n" +
+	"\x06copies\x18\x14 \x01(\rR\x06copies\"\xe1\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +

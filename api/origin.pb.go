@@ -93,7 +93,8 @@ type ListResponse struct {
 	Linked        []bool                 `protobuf:"varint,6,rep,packed,name=linked,proto3" json:"linked,omitempty"`  // for each file: its path is known to pass a symlink
 	EmptyParts    []*EmptyPart           `protobuf:"bytes,7,rep,name=empty_parts,json=emptyParts,proto3" json:"empty_parts,omitempty"`
 	OtherCopies   []*OtherCopy           `protobuf:"bytes,8,rep,name=other_copies,json=otherCopies,proto3" json:"other_copies,omitempty"`
-	Refused       map[string]string      `protobuf:"bytes,9,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // why, by the request's path
+	Refused       map[string]string      `protobuf:"bytes,9,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                    // why, by the request's path
+	NoFolder      map[string]string      `protobuf:"bytes,10,rep,name=no_folder,json=noFolder,proto3" json:"no_folder,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // for those of `missing` whose folder is not there either: the topmost that is not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +188,13 @@ func (x *ListResponse) GetOtherCopies() []*OtherCopy {
 func (x *ListResponse) GetRefused() map[string]string {
 	if x != nil {
 		return x.Refused
+	}
+	return nil
+}
+
+func (x *ListResponse) GetNoFolder() map[string]string {
+	if x != nil {
+		return x.NoFolder
 	}
 	return nil
 }
@@ -413,9 +421,10 @@ type HashResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"` // empty if the origin has no good copy of that size
 	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`   // the archive is sending nothing
-	Failed        bool                   `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`     // the archive could not be read, which may pass
-	Unproven      bool                   `protobuf:"varint,5,opt,name=unproven,proto3" json:"unproven,omitempty"` // the file was not found, and a disk may be unmounted
+	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`                   // the archive is sending nothing
+	Failed        bool                   `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`                     // the archive could not be read, which may pass
+	Unproven      bool                   `protobuf:"varint,5,opt,name=unproven,proto3" json:"unproven,omitempty"`                 // the file was not found, and a disk may be unmounted
+	NoFolder      bool                   `protobuf:"varint,6,opt,name=no_folder,json=noFolder,proto3" json:"no_folder,omitempty"` // the file was not found, and neither was its folder
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +490,13 @@ func (x *HashResponse) GetFailed() bool {
 func (x *HashResponse) GetUnproven() bool {
 	if x != nil {
 		return x.Unproven
+	}
+	return false
+}
+
+func (x *HashResponse) GetNoFolder() bool {
+	if x != nil {
+		return x.NoFolder
 	}
 	return false
 }
@@ -637,6 +653,8 @@ type VouchResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Vouched       bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
 	OtherNames    []string               `protobuf:"bytes,2,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // if it is pinned and unread: all that it stands for, or none
+	Seen          bool                   `protobuf:"varint,3,opt,name=seen,proto3" json:"seen,omitempty"`                              // the caller has had a copy, and no admin has said that it is gone
+	Gone          bool                   `protobuf:"varint,4,opt,name=gone,proto3" json:"gone,omitempty"`                              // an admin has said so
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +703,20 @@ func (x *VouchResponse) GetOtherNames() []string {
 	return nil
 }
 
+func (x *VouchResponse) GetSeen() bool {
+	if x != nil {
+		return x.Seen
+	}
+	return false
+}
+
+func (x *VouchResponse) GetGone() bool {
+	if x != nil {
+		return x.Gone
+	}
+	return false
+}
+
 var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
@@ -693,7 +725,7 @@ const file_api_origin_proto_rawDesc = "" +
 	"\vListRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
 	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\x12#\n" +
-	"\rallow_refused\x18\x03 \x01(\bR\fallowRefused\"\xb7\x03\n" +
+	"\rallow_refused\x18\x03 \x01(\bR\fallowRefused\"\xb6\x04\n" +
 	"\fListResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\tR\amissing\x12-\n" +
@@ -704,8 +736,13 @@ const file_api_origin_proto_rawDesc = "" +
 	"\vempty_parts\x18\a \x03(\v2\x12.tess.v1.EmptyPartR\n" +
 	"emptyParts\x125\n" +
 	"\fother_copies\x18\b \x03(\v2\x12.tess.v1.OtherCopyR\votherCopies\x12<\n" +
-	"\arefused\x18\t \x03(\v2\".tess.v1.ListResponse.RefusedEntryR\arefused\x1a:\n" +
+	"\arefused\x18\t \x03(\v2\".tess.v1.ListResponse.RefusedEntryR\arefused\x12@\n" +
+	"\tno_folder\x18\n" +
+	" \x03(\v2#.tess.v1.ListResponse.NoFolderEntryR\bnoFolder\x1a:\n" +
 	"\fRefusedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a;\n" +
+	"\rNoFolderEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"5\n" +
 	"\tOtherCopy\x12\x12\n" +
@@ -720,13 +757,14 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"F\n" +
 	"\vHashRequest\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\tR\x05round\"\x8a\x01\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\xa7\x01\n" +
 	"\fHashResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x1a\n" +
-	"\bunproven\x18\x05 \x01(\bR\bunproven\":\n" +
+	"\bunproven\x18\x05 \x01(\bR\bunproven\x12\x1b\n" +
+	"\tno_folder\x18\x06 \x01(\bR\bnoFolder\":\n" +
 	"\x0eCompareRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\tR\x05round\"\xbf\x01\n" +
@@ -737,11 +775,13 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +
 	"\fVouchRequest\x12\x12\n" +
-	"\x04file\x18\x01 \x01(\x04R\x04file\"J\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\"r\n" +
 	"\rVouchResponse\x12\x18\n" +
 	"\avouched\x18\x01 \x01(\bR\avouched\x12\x1f\n" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
-	"otherNames2u\n" +
+	"otherNames\x12\x12\n" +
+	"\x04seen\x18\x03 \x01(\bR\x04seen\x12\x12\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone2u\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
 	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2\x80\x01\n" +
@@ -761,7 +801,7 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_origin_proto_goTypes = []any{
 	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
 	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
@@ -775,31 +815,33 @@ var file_api_origin_proto_goTypes = []any{
 	(*VouchRequest)(nil),    // 9: tess.v1.VouchRequest
 	(*VouchResponse)(nil),   // 10: tess.v1.VouchResponse
 	nil,                     // 11: tess.v1.ListResponse.RefusedEntry
-	nil,                     // 12: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),            // 13: tess.v1.File
+	nil,                     // 12: tess.v1.ListResponse.NoFolderEntry
+	nil,                     // 13: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),            // 14: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	13, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	14, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
 	4,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
 	3,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
 	2,  // 3: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
 	11, // 4: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
-	13, // 5: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	12, // 6: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	6,  // 7: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	0,  // 8: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	5,  // 9: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	7,  // 10: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	9,  // 11: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	1,  // 12: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	6,  // 13: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	8,  // 14: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	10, // 15: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	12, // 5: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
+	14, // 6: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	13, // 7: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	6,  // 8: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	0,  // 9: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	5,  // 10: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	7,  // 11: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	9,  // 12: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 13: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	6,  // 14: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	8,  // 15: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	10, // 16: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	13, // [13:17] is the sub-list for method output_type
+	9,  // [9:13] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -814,7 +856,7 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2099,6 +2099,7 @@ func (x *Attempt) GetCause() Cause {
 type ShowRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	CompareInputs bool                   `protobuf:"varint,2,opt,name=compare_inputs,json=compareInputs,proto3" json:"compare_inputs,omitempty"` // also look for Lineage.equal_inputs among the task's own, which reads all its jobs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2138,6 +2139,13 @@ func (x *ShowRequest) GetTask() uint64 {
 		return x.Task
 	}
 	return 0
+}
+
+func (x *ShowRequest) GetCompareInputs() bool {
+	if x != nil {
+		return x.CompareInputs
+	}
+	return false
 }
 
 type ShowResponse struct {
@@ -2230,6 +2238,7 @@ type Lineage struct {
 	Code          []*Code                `protobuf:"bytes,1,rep,name=code,proto3" json:"code,omitempty"`                                     // oldest first
 	LeftOut       []*Omission            `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // at most 10,000
 	MoreLeftOut   uint64                 `protobuf:"varint,3,opt,name=more_left_out,json=moreLeftOut,proto3" json:"more_left_out,omitempty"` // beyond those
+	EqualInputs   []*EqualInputs         `protobuf:"bytes,4,rep,name=equal_inputs,json=equalInputs,proto3" json:"equal_inputs,omitempty"`    // for at most 10 tasks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2285,6 +2294,90 @@ func (x *Lineage) GetMoreLeftOut() uint64 {
 	return 0
 }
 
+func (x *Lineage) GetEqualInputs() []*EqualInputs {
+	if x != nil {
+		return x.EqualInputs
+	}
+	return nil
+}
+
+// EqualInputs are files of one dataset that have the same bytes, and that a task read as if they were different.
+type EqualInputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Dataset       string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	SameAs        string                 `protobuf:"bytes,4,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
+	More          uint64                 `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"` // other files of the task that repeat one before them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EqualInputs) Reset() {
+	*x = EqualInputs{}
+	mi := &file_api_tasks_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EqualInputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EqualInputs) ProtoMessage() {}
+
+func (x *EqualInputs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
+func (*EqualInputs) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *EqualInputs) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *EqualInputs) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *EqualInputs) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *EqualInputs) GetSameAs() string {
+	if x != nil {
+		return x.SameAs
+	}
+	return ""
+}
+
+func (x *EqualInputs) GetMore() uint64 {
+	if x != nil {
+		return x.More
+	}
+	return 0
+}
+
 // Code is what the jobs of one task or retry ran.
 type Code struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2305,7 +2398,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2410,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2423,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2417,7 +2510,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2522,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2535,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2490,7 +2583,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2502,7 +2595,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2515,7 +2608,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2541,7 +2634,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2646,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2659,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2596,7 +2689,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2701,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2714,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -2720,7 +2813,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2732,7 +2825,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2745,7 +2838,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -2787,7 +2880,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +2892,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +2905,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -2845,7 +2938,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2950,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2963,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -2896,7 +2989,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2908,7 +3001,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2921,7 +3014,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UsageRow) GetName() string {
@@ -2985,7 +3078,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2997,7 +3090,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3010,7 +3103,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3051,7 +3144,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3063,7 +3156,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3076,7 +3169,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3106,7 +3199,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3118,7 +3211,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3131,7 +3224,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Visit) GetUser() string {
@@ -3187,13 +3280,14 @@ type AddDatasetRequest struct {
 	// Further names of the dataset's files, which are found by name and are not counted. They go beside `files`,
 	// before the last request ends, or are the paths of members of `upload`.
 	Aliases       []*File `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	ExpectFiles   uint64  `protobuf:"varint,13,opt,name=expect_files,json=expectFiles,proto3" json:"expect_files,omitempty"` // if set, the last request is refused unless the dataset would have just so many
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +3299,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +3312,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3305,6 +3399,13 @@ func (x *AddDatasetRequest) GetAliases() []*File {
 	return nil
 }
 
+func (x *AddDatasetRequest) GetExpectFiles() uint64 {
+	if x != nil {
+		return x.ExpectFiles
+	}
+	return 0
+}
+
 type Dataset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3320,7 +3421,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3433,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3446,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Dataset) GetName() string {
@@ -3407,7 +3508,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3419,7 +3520,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3432,7 +3533,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3458,7 +3559,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3571,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3584,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -3507,7 +3608,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3519,7 +3620,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3532,7 +3633,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -3587,7 +3688,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3700,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3713,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3639,7 +3740,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3651,7 +3752,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3664,7 +3765,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3689,7 +3790,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3701,7 +3802,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3714,7 +3815,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 type ListDatasetsResponse struct {
@@ -3726,7 +3827,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3839,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3852,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -3772,7 +3873,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3885,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3898,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -3833,7 +3934,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3845,7 +3946,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3858,7 +3959,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -3900,7 +4001,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4013,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4026,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3959,7 +4060,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3971,7 +4072,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3984,7 +4085,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4013,7 +4114,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4126,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4139,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4078,7 +4179,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4191,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4204,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4122,7 +4223,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4134,7 +4235,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4147,7 +4248,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4166,7 +4267,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4178,7 +4279,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4191,7 +4292,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4211,7 +4312,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4223,7 +4324,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4236,7 +4337,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4263,7 +4364,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4275,7 +4376,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4288,7 +4389,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -4522,20 +4623,28 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x19\n" +
 	"\bend_step\x18\x14 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x15 \x01(\rR\x05steps\x12$\n" +
-	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"!\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"H\n" +
 	"\vShowRequest\x12\x12\n" +
-	"\x04task\x18\x01 \x01(\x04R\x04task\"\x8b\x02\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12%\n" +
+	"\x0ecompare_inputs\x18\x02 \x01(\bR\rcompareInputs\"\x8b\x02\n" +
 	"\fShowResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\v2\x13.tess.v1.TaskStatusR\x06status\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12'\n" +
 	"\x06bundle\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12+\n" +
 	"\x11bundle_capability\x18\x04 \x01(\tR\x10bundleCapability\x12%\n" +
 	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\x12*\n" +
-	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"~\n" +
+	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"\xb7\x01\n" +
 	"\aLineage\x12!\n" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
-	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xf9\x01\n" +
+	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\x127\n" +
+	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\"|\n" +
+	"\vEqualInputs\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x18\n" +
+	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\x17\n" +
+	"\asame_as\x18\x04 \x01(\tR\x06sameAs\x12\x12\n" +
+	"\x04more\x18\x05 \x01(\x04R\x04more\"\xf9\x01\n" +
 	"\x04Code\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
 	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +
@@ -4611,7 +4720,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xeb\x02\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x8e\x03\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -4625,7 +4734,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aprivate\x18\n" +
 	" \x01(\bR\aprivate\x12,\n" +
 	"\x12skip_empty_folders\x18\v \x01(\bR\x10skipEmptyFolders\x12'\n" +
-	"\aaliases\x18\f \x03(\v2\r.tess.v1.FileR\aaliases\"\xae\x01\n" +
+	"\aaliases\x18\f \x03(\v2\r.tess.v1.FileR\aaliases\x12!\n" +
+	"\fexpect_files\x18\r \x01(\x04R\vexpectFiles\"\xae\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4745,7 +4855,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4774,180 +4884,182 @@ var file_api_tasks_proto_goTypes = []any{
 	(*ShowRequest)(nil),          // 24: tess.v1.ShowRequest
 	(*ShowResponse)(nil),         // 25: tess.v1.ShowResponse
 	(*Lineage)(nil),              // 26: tess.v1.Lineage
-	(*Code)(nil),                 // 27: tess.v1.Code
-	(*Omission)(nil),             // 28: tess.v1.Omission
-	(*WhyRequest)(nil),           // 29: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 30: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 31: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 32: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 33: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 34: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 35: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 36: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 37: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 38: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 39: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 40: tess.v1.Dataset
-	(*RemoveDatasetRequest)(nil), // 41: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 42: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 43: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 44: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 45: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 46: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 47: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 48: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 49: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 50: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 51: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 52: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 53: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 54: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 55: tess.v1.EndedResponse
-	(*TombstonesRequest)(nil),    // 56: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 57: tess.v1.TombstonesResponse
-	nil,                          // 58: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 59: tess.v1.JobSpec.EnvEntry
-	nil,                          // 60: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 61: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 62: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 63: tess.v1.Job.LabelsEntry
-	nil,                          // 64: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 65: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 66: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 67: tess.v1.Program
-	(*Needs)(nil),                // 68: tess.v1.Needs
-	(*Stored)(nil),               // 69: tess.v1.Stored
-	(*Manifest)(nil),             // 70: tess.v1.Manifest
-	(*Node)(nil),                 // 71: tess.v1.Node
-	(*Binding)(nil),              // 72: tess.v1.Binding
-	(*Directory)(nil),            // 73: tess.v1.Directory
-	(*AttemptID)(nil),            // 74: tess.v1.AttemptID
-	(Outcome)(0),                 // 75: tess.v1.Outcome
-	(*Usage)(nil),                // 76: tess.v1.Usage
-	(Cause)(0),                   // 77: tess.v1.Cause
-	(*File)(nil),                 // 78: tess.v1.File
-	(*Input)(nil),                // 79: tess.v1.Input
+	(*EqualInputs)(nil),          // 27: tess.v1.EqualInputs
+	(*Code)(nil),                 // 28: tess.v1.Code
+	(*Omission)(nil),             // 29: tess.v1.Omission
+	(*WhyRequest)(nil),           // 30: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 31: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 32: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 33: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 34: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 35: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 36: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 37: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 38: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 39: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 40: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 41: tess.v1.Dataset
+	(*RemoveDatasetRequest)(nil), // 42: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 43: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 44: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 45: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 46: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 47: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 48: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 49: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 50: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 51: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 52: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 53: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 54: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 55: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 56: tess.v1.EndedResponse
+	(*TombstonesRequest)(nil),    // 57: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 58: tess.v1.TombstonesResponse
+	nil,                          // 59: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 60: tess.v1.JobSpec.EnvEntry
+	nil,                          // 61: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 62: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 63: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 64: tess.v1.Job.LabelsEntry
+	nil,                          // 65: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 66: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 67: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 68: tess.v1.Program
+	(*Needs)(nil),                // 69: tess.v1.Needs
+	(*Stored)(nil),               // 70: tess.v1.Stored
+	(*Manifest)(nil),             // 71: tess.v1.Manifest
+	(*Node)(nil),                 // 72: tess.v1.Node
+	(*Binding)(nil),              // 73: tess.v1.Binding
+	(*Directory)(nil),            // 74: tess.v1.Directory
+	(*AttemptID)(nil),            // 75: tess.v1.AttemptID
+	(Outcome)(0),                 // 76: tess.v1.Outcome
+	(*Usage)(nil),                // 77: tess.v1.Usage
+	(Cause)(0),                   // 78: tess.v1.Cause
+	(*File)(nil),                 // 79: tess.v1.File
+	(*Input)(nil),                // 80: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	67, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	68, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	68, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	69, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	68, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	58, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	59, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	69, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	70, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	71, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	69, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	59, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	60, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	70, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	71, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	72, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	60, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	72, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	68, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	61, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	73, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	69, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	61, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	72, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	73, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	62, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	73, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	74, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	71, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	62, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	72, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	63, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	63, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	28, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	74, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	75, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	76, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	69, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	77, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	64, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	29, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	75, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	76, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	77, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	70, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	78, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	17, // 36: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 37: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 38: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	71, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	72, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 40: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	27, // 41: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	28, // 42: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	68, // 43: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 44: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	35, // 45: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	38, // 46: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	74, // 47: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	78, // 48: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 49: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	78, // 50: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	78, // 51: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	64, // 52: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	78, // 53: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	78, // 54: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	40, // 55: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	40, // 56: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	65, // 57: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	78, // 58: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	79, // 59: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	73, // 60: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	66, // 61: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	74, // 62: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	74, // 63: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	4,  // 64: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 65: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 66: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 67: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 68: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 69: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 70: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 71: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 72: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 73: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 74: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	29, // 75: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	31, // 76: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	33, // 77: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	36, // 78: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	39, // 79: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	41, // 80: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44, // 81: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	42, // 82: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	46, // 83: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	48, // 84: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	50, // 85: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	52, // 86: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	56, // 87: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	54, // 88: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 89: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 90: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 91: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 92: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 93: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 94: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 95: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 96: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 97: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 98: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 99: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 100: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 101: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 102: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 103: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 104: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 105: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	45, // 106: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	43, // 107: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	47, // 108: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	49, // 109: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	51, // 110: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	53, // 111: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	57, // 112: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	55, // 113: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	89, // [89:114] is the sub-list for method output_type
-	64, // [64:89] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	28, // 41: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	29, // 42: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	27, // 43: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	69, // 44: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 45: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	36, // 46: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	39, // 47: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	75, // 48: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	79, // 49: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 50: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	79, // 51: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	79, // 52: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	65, // 53: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	79, // 54: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	79, // 55: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	41, // 56: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	41, // 57: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	66, // 58: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	79, // 59: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	80, // 60: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	74, // 61: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	67, // 62: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	75, // 63: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	75, // 64: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	4,  // 65: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 66: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 67: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 68: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 69: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 70: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 71: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 72: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 73: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 74: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 75: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	30, // 76: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	32, // 77: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	34, // 78: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	37, // 79: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	40, // 80: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	42, // 81: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45, // 82: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	43, // 83: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	47, // 84: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	49, // 85: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	51, // 86: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	53, // 87: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	57, // 88: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	55, // 89: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 90: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 91: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 92: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 93: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 94: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 95: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 96: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 97: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 98: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 99: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 100: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	31, // 101: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	33, // 102: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	35, // 103: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	38, // 104: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	41, // 105: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	41, // 106: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	46, // 107: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	44, // 108: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	48, // 109: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	50, // 110: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	52, // 111: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	54, // 112: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	58, // 113: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	56, // 114: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	90, // [90:115] is the sub-list for method output_type
+	65, // [65:90] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -4960,16 +5072,16 @@ func file_api_tasks_proto_init() {
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[13].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[28].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[29].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   67,
+			NumMessages:   68,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
