@@ -3,4 +3,6 @@
 # It runs in virtual time. Needs $TESS_SRC.
 D=$(mktemp -d) && trap 'rm -rf "$D"' EXIT && cd "$TESS_SRC/cmd/tessbench" && go build -o "$D/tessbench" . || exit 2
 python3 -B testdata/late_tasks.py write "$D/nights" ${SEEDS:-84501 84540} >/dev/null || exit 2
-python3 -B testdata/late_tasks.py judge "$D/nights" "$D/tessbench"
+python3 -B testdata/late_tasks.py judge "$D/nights" "$D/tessbench" >"$D/table" && exit 0
+cat "$D/table"
+grep -q "^all " "$D/table" && exit 3 # without its last line, the judge crashed

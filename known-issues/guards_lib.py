@@ -84,7 +84,7 @@ def main(case, *options):
         with Grid(work, "--cache-size", "256MB", *options) as g:
             verdict, code = f"PASS: {case(g)}", 0
     except Bug as bug:
-        verdict, code = f"FAIL: {bug}", 1
+        verdict, code = f"FAIL: {bug}", 3
     except BaseException as error:
         traceback.print_exc()
         verdict, code = f"ERROR: {error!r}", 2

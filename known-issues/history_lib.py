@@ -368,7 +368,7 @@ def verdict(main) -> None:
         print("HARNESS BROKE")
         sys.exit(2)
     print(f"BUG: {wrong}" if wrong else "OK")
-    sys.exit(1 if wrong else 0)
+    sys.exit(3 if wrong else 0)
 
 
 CONTROL = bool(os.environ.get("CONTROL"))

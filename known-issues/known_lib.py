@@ -21,7 +21,7 @@ def passed(text):
 
 
 def failed(text):
-    raise Verdict(1, "FAIL: " + text)
+    raise Verdict(3, "FAIL: " + text)
 
 
 def broken(text):

@@ -90,7 +90,7 @@ def run(case, *options):
         )
         verdict, code = f"PASS: {case()}", 0
     except Bug as bug:
-        verdict, code = f"FAIL: {bug}", 1
+        verdict, code = f"FAIL: {bug}", 3
     except BaseException as error:
         traceback.print_exc()
         verdict, code = f"ERROR: {error!r}", 2

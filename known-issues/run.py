@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs the script of each open bug with the tess on PATH. Each is expected to fail.
 
-A script exits 1 if its bug shows, 0 if it does not, and 2 if it broke. With CONTROL=1 it leaves the trigger out.
+A script exits 3 if its bug shows, and 0 if it does not. Anything else, such as the 1 of a crash, means that it broke.
+With CONTROL=1 it leaves the trigger out.
 """
 
 import argparse
@@ -18,8 +19,8 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 300
 SHOWS, GONE, BROKE = "expected failure", "did not show", "BROKE"
-# A script's own waits can run out on a busy machine. More than this share means that the product or a library changed.
-MAY_BREAK = 0.1
+# Some bugs are races, and a script's own waits can run out beside the others. So it gets this many more runs, alone.
+RUNS_ALONE = 3
 
 
 def run(script: Path, logs: Path) -> str:
@@ -33,7 +34,7 @@ def run(script: Path, logs: Path) -> str:
                 case.wait(LIMIT_S if ending == signal.SIGINT else 30)
             except subprocess.TimeoutExpired:
                 case.send_signal(ending)
-    verdict = {0: GONE, 1: SHOWS}.get(case.wait(), BROKE)
+    verdict = {0: GONE, 3: SHOWS}.get(case.wait(), BROKE)
     last = (log.read_text(errors="replace").strip().splitlines() or [""])[-1]
     print(f"{verdict:16} {time.monotonic() - began:4.0f}s {script.name}: {last[:160]}", flush=True)
     return verdict
@@ -61,8 +62,10 @@ def main() -> None:
     logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
     with ThreadPoolExecutor(options.j) as pool:
         verdicts = list(pool.map(lambda script: run(script, logs), chosen))
+    for _ in range(RUNS_ALONE):
+        verdicts = [v if v == SHOWS else run(script, logs) for v, script in zip(verdicts, chosen, strict=True)]
     print(*(f"{verdict}: {verdicts.count(verdict)};" for verdict in (SHOWS, GONE, BROKE)), "logs in", logs)
-    sys.exit(verdicts.count(BROKE) > MAY_BREAK * len(verdicts))
+    sys.exit(verdicts.count(SHOWS) < len(verdicts))
 
 
 if __name__ == "__main__":

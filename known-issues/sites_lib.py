@@ -33,7 +33,7 @@ def main(case):
     try:
         verdict, code = "PASS: " + case(), 0
     except Bug as bug:
-        verdict, code = f"FAIL: {bug}", 1
+        verdict, code = f"FAIL: {bug}", 3
     except Exception as error:
         traceback.print_exc()
         verdict, code = f"ERROR: {error!r}", 2

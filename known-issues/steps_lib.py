@@ -20,7 +20,7 @@ def verdict(case):
         print("ERROR: the script stopped early")
         sys.exit(2)
     print(("PASS: " if right else "FAIL: ") + text)
-    sys.exit(0 if right else 1)
+    sys.exit(0 if right else 3)
 
 
 def until(test, seconds, what=None, every=0.1):
