@@ -79,9 +79,13 @@ func Main(args []string, stdout, stderr io.Writer) int {
 	return code
 }
 
-// noteRun makes every command set ran once its own code starts, and makes a bare or misspelt subcommand wrong usage.
+// noteRun makes every command set ran once its own code starts. A bare or misspelt subcommand is wrong usage, and so is a URL for a path.
 func noteRun(c *cobra.Command, ran *bool) {
 	if run := c.RunE; run != nil {
+		if c.Args == nil {
+			c.Args = cobra.ArbitraryArgs
+		}
+		c.Args = cobra.MatchAll(c.Args, refuseURLs)
 		c.RunE = func(cmd *cobra.Command, args []string) error {
 			*ran = true
 			return run(cmd, args)

@@ -3,10 +3,13 @@
 package localpath
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
@@ -43,7 +46,18 @@ func From(dir, path string) string {
 	return Clean(dir + "/" + path)
 }
 
-// Abs returns an absolute path to the same file. It refuses an empty one, such as an unset variable gives.
+// url also matches one with a single slash, which is what cleaning it as a path leaves.
+var url = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]+:/`)
+
+// Check refuses a URL, which the kernel would take for a folder named after its scheme.
+func Check(path string) error {
+	if url.MatchString(path) {
+		return fmt.Errorf("%q is a URL, and only a path on this machine will do here; if you mean a folder of that name, put ./ before it", path)
+	}
+	return nil
+}
+
+// Abs returns an absolute path to the same file. It refuses a URL, and an empty path, such as an unset variable gives.
 func Abs(path string) (string, error) {
 	if path == "" {
 		return "", errors.New("the path is empty: is a variable not set?")
@@ -51,5 +65,5 @@ func Abs(path string) (string, error) {
 		return Clean(path), nil
 	}
 	dir, err := os.Getwd()
-	return From(dir, path), err
+	return From(dir, path), cmp.Or(Check(path), err)
 }

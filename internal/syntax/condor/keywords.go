@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode"
 
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -71,10 +72,10 @@ func readKeywords() map[string]setter {
 	return map[string]setter{
 		"executable":  func(j *Job, v string) error { j.executable = v; return nil },
 		"shell":       func(j *Job, v string) error { j.shell = v; return nil },
-		"initialdir":  func(j *Job, v string) error { j.dir = within(j.dir, v); return nil },
-		"input":       func(j *Job, v string) error { j.stdin = v; return nil },
-		"output":      func(j *Job, v string) error { j.stdout = v; return nil },
-		"error":       func(j *Job, v string) error { j.stderr = v; return nil },
+		"initialdir":  func(j *Job, v string) error { j.dir = within(j.dir, v); return localpath.Check(v) },
+		"input":       func(j *Job, v string) error { j.stdin = v; return localpath.Check(v) },
+		"output":      func(j *Job, v string) error { j.stdout = v; return localpath.Check(v) },
+		"error":       func(j *Job, v string) error { j.stderr = v; return localpath.Check(v) },
 		"batch_name":  func(j *Job, v string) error { j.batch = strings.Trim(v, `"`); return nil },
 		"arguments":   setArguments,
 		"environment": setEnvironment,
