@@ -3,11 +3,13 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -16,10 +18,12 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/glob"
 )
@@ -110,6 +114,8 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer owner.Close()
+	ctx, release := owner.Guard(ctx)
+	defer release()
 	manifest, err := startManifest(dir, task, opts.Globs)
 	if err != nil {
 		return result, err
@@ -157,7 +163,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	if err == nil && status.GetState() != Done { // jobs may have committed meanwhile
 		result.Lineage, err = c.Lineage(ctx, task)
 	}
-	if err == nil {
+	if err = cmp.Or(owner.Check(), err); err == nil {
 		err = manifest.finish(result.Lineage)
 	}
 	if err == nil && lost > 0 && !opts.Partial {
@@ -209,8 +215,8 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []stri
 	return entry, err
 }
 
-// claim marks dir as the folder of one task, and locks it until the returned file is closed.
-func claim(dir, task string) (_ *os.File, err error) {
+// claim marks dir as the folder of one task, and locks it until the lock is closed.
+func claim(dir, task string) (_ *dirlock.Lock, err error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
 	}
@@ -226,28 +232,24 @@ func claim(dir, task string) (_ *os.File, err error) {
 			}
 		}
 	}
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	// One that was killed on another login node must not keep this one out for long.
+	const beat = 2 * time.Second
+	lock, err := dirlock.Take(path, dirlock.Terms{Beat: beat, Gone: dirlock.Silence(beat)})
 	if err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			f.Close()
-		}
-	}()
-	// Some network file systems have no locks; only a lock that is taken is a reason to stop.
-	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
-		return nil, fmt.Errorf("another tess get is writing to %s", dir)
-	}
-	owner, err := os.ReadFile(path)
+	owner, err := io.ReadAll(lock.File)
 	if err == nil && len(owner) == 0 {
-		if _, err = f.WriteString(task); err == nil {
-			err = parcel.Sync(f)
+		if _, err = lock.File.WriteString(task); err == nil {
+			err = parcel.Sync(lock.File)
 		}
 	} else if err == nil && string(owner) != task {
 		err = fmt.Errorf("%s holds the outputs of another task (%s): choose another folder", dir, owner)
 	}
-	return f, err
+	if err != nil {
+		lock.Close()
+	}
+	return lock, err
 }
 
 // manifestWriter streams a Manifest, a job to a line, and gives it its name only when it is whole.

@@ -55,7 +55,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runPilot(cmd, o, *asJSON) }
 	f := cmd.Flags()
 	f.StringVar(&o.join, "join", "", "a site's `token` from 'tess admin token issue', or @FILE, which keeps it out of the process list")
-	f.StringVar(&o.Dir, "dir", "", "a `folder` on a local disk for the jobs (default: a new one in TMPDIR)")
+	f.StringVar(&o.Dir, "dir", "", "the `folder` in which to make one for the jobs, best on a local disk; pilots may share it (default: TMPDIR)")
 	f.StringVar(&o.Name, "name", "", "a `name` that is unique within the site (default: the host's, the process id and random letters)")
 	f.Uint32Var(&o.slots, "slots", 0, "the `cores` to lend (default: all that this process may use)")
 	f.Var(&o.memory, "memory", "the memory to lend (default: 95% of what this process may use)")
@@ -90,12 +90,6 @@ func runPilot(cmd *cobra.Command, o *pilotFlags, asJSON bool) error {
 	cfg, err := o.config()
 	if err != nil {
 		return err
-	}
-	if cfg.Dir == "" {
-		if cfg.Dir, err = pilot.NewDir(os.TempDir()); err != nil {
-			return err
-		}
-		defer os.Remove(cfg.Dir)
 	}
 	p, err := pilot.New(cfg)
 	if err != nil {
@@ -146,6 +140,7 @@ func printCheck(cmd *cobra.Command, findings []pilot.Finding, asJSON bool) (verd
 
 func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 	cfg = o.Config
+	cfg.Dir = cmp.Or(cfg.Dir, os.TempDir())
 	cfg.Lend = &api.Resources{Cores: o.slots, MemoryBytes: int64(o.memory), DiskBytes: int64(o.disk)}
 	if o.join != "" {
 		if cfg.Invitation, err = auth.ReadInvitation(o.join); err != nil {

@@ -20,9 +20,9 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/execfile"
 	"example.org/tess/internal/platform/localpath"
-	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -131,7 +131,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err != nil {
 		return nil, err
 	}
-	lock, err := node.LockDir(dir)
+	lock, err := dirlock.Dir(dir)
 	if err != nil {
 		return nil, err
 	}

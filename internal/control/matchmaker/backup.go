@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -19,7 +20,7 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/dirlock"
 )
 
 const backupPath = "/v1/backup"
@@ -64,7 +65,7 @@ func Salvage(dir string, w io.Writer) error {
 	if _, err := os.Stat(cfg.Dir); err != nil {
 		return fmt.Errorf("%s is not a matchmaker's folder: %w", dir, err)
 	}
-	lock, err := node.LockDir(dir)
+	lock, err := dirlock.Dir(dir)
 	if err != nil {
 		return err
 	}
@@ -99,14 +100,14 @@ func Restore(dir, name, address string, backup io.Reader) (*registry.State, erro
 	if _, _, err := net.SplitHostPort(address); err != nil {
 		return nil, fmt.Errorf("a matchmaker's address must be HOST:PORT: %w", err)
 	}
-	lock, err := node.LockDir(dir)
+	lock, err := dirlock.Dir(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
 	if entries, err := os.ReadDir(dir); err != nil {
 		return nil, err
-	} else if len(entries) > 1 {
+	} else if len(slices.DeleteFunc(entries, dirlock.Own)) > 0 {
 		return nil, fmt.Errorf("%s is not empty; a restore needs a new folder", dir)
 	}
 	m := newMachines()
@@ -117,7 +118,7 @@ func Restore(dir, name, address string, backup io.Reader) (*registry.State, erro
 	if err != nil {
 		// The folder was empty, and is left so for the next try.
 		entries, _ := os.ReadDir(dir)
-		for _, e := range entries {
+		for _, e := range slices.DeleteFunc(entries, dirlock.Own) {
 			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
 		}
 	}

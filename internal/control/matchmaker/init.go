@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/dirlock"
 )
 
 // Init makes a new grid in dir, the empty folder of its first matchmaker. It returns the grid's state,
@@ -24,14 +25,14 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 	if state, err = registry.NewState(layout); err != nil {
 		return nil, "", err
 	}
-	lock, err := node.LockDir(dir)
+	lock, err := dirlock.Dir(dir)
 	if err != nil {
 		return nil, "", err
 	}
 	defer lock.Close()
 	if entries, err := os.ReadDir(dir); err != nil {
 		return nil, "", err
-	} else if len(entries) > 1 {
+	} else if len(slices.DeleteFunc(entries, dirlock.Own)) > 0 {
 		return nil, "", fmt.Errorf("%s is not empty; a new grid needs a new folder", dir)
 	}
 	if token, err = state.Enrol(dir, name, address); err != nil {

@@ -18,6 +18,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/dirlock"
 )
 
 // Options are the flags that all servers share.
@@ -58,7 +59,7 @@ type Node struct {
 	alias          string    // the host's name in Options.Listen, if it has one
 	displacedSince time.Time // of the watch loop
 	displacements  atomic.Uint64
-	lock           *Lock
+	lock           *dirlock.Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
 	amend          atomic.Pointer[func(*api.NodeStatus)]
 	current        atomic.Pointer[credentials]
@@ -86,7 +87,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 			n.Close()
 		}
 	}()
-	if n.lock, err = LockDir(o.Dir); err != nil {
+	if n.lock, err = dirlock.Dir(o.Dir); err != nil {
 		return nil, err
 	}
 	if role == api.Role_ROLE_MATCHMAKER || role == api.Role_ROLE_STORE { // their databases cannot be opened without writing

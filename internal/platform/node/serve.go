@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -74,7 +75,9 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	n.Mux.Handle("GET /debug/pprof/", profiles(pprof.Index))
 	n.Mux.Handle("GET /debug/pprof/profile", profiles(pprof.Profile))
 
-	g, running := errgroup.WithContext(ctx)
+	held, release := n.lock.Guard(ctx)
+	defer release()
+	g, running := errgroup.WithContext(held)
 	requests := new(inFlight)
 	server := &http.Server{
 		Handler:           requests.track(logPanics(n.Log, n.Mux)),
@@ -96,7 +99,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	}
 	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)
 	if err := g.Wait(); ctx.Err() == nil {
-		return err
+		return cmp.Or(context.Cause(held), err)
 	}
 	return nil
 }

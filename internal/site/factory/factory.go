@@ -18,7 +18,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
-	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -65,11 +65,13 @@ func (f *Factory) Use(l Lender) { f.backend = l }
 
 // Run cycles until ctx ends. Pilots on other machines then carry on, and end themselves when idle.
 func (f *Factory) Run(ctx context.Context) error {
-	lock, err := node.LockDir(f.cfg.Dir)
+	lock, err := dirlock.Dir(f.cfg.Dir)
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
+	ctx, release := lock.Guard(ctx)
+	defer release()
 	if f.ledger, err = loadLedger(f.cfg.Dir); err != nil {
 		return err
 	}
@@ -92,6 +94,9 @@ func (f *Factory) Run(ctx context.Context) error {
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
+			if err := context.Cause(ctx); errors.Is(err, dirlock.ErrLost) {
+				return err
+			}
 			return f.retire(context.WithoutCancel(ctx))
 		}
 	}

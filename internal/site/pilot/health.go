@@ -45,7 +45,7 @@ const (
 
 // watchHealth keeps p.health up to date until ctx ends.
 func (p *Pilot) watchHealth(ctx context.Context) error {
-	probe, err := os.CreateTemp(p.dir, "probe")
+	probe, err := os.CreateTemp(p.folder.work(), "probe")
 	if err != nil {
 		return err
 	}

@@ -25,13 +25,13 @@ func (p *Pilot) inspect() error {
 	cfg := &p.cfg
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
-	crowd := filepath.Dir(filepath.Dir(p.dir))
-	p.roster = enterRosters(p.dir, rosterPlaces()...)
+	crowd := filepath.Dir(filepath.Dir(p.folder.work()))
+	p.roster = enterRosters(p.folder.work(), rosterPlaces()...)
 	p.boxes, err = sandbox.New(sandbox.Config{
-		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
+		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: append([]string{p.folder.work()}, cfg.Hide...),
 		Crowd: crowd, Known: p.roster.others,
-		Others:  func() []string { near, _ := otherPilots(crowd, p.dir); return near },
-		Far:     func() []string { _, far := otherPilots(crowd, p.dir); return far },
+		Others:  func() []string { near, _ := otherPilots(crowd, p.folder.work()); return near },
+		Far:     func() []string { _, far := otherPilots(crowd, p.folder.work()); return far },
 		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	})
 	if err != nil {
@@ -88,13 +88,13 @@ func (p *Pilot) inspect() error {
 // toLend leaves some memory to the system and the pilot, and some of the free disk to the software that it keeps, and to others.
 func (p *Pilot) toLend() (memory, disk int64, err error) {
 	var fs unix.Statfs_t
-	if err := unix.Statfs(p.dir, &fs); err != nil {
-		return 0, 0, fmt.Errorf("measure %s: %w", p.dir, err)
+	if err := unix.Statfs(p.folder.work(), &fs); err != nil {
+		return 0, 0, fmt.Errorf("measure %s: %w", p.folder.work(), err)
 	}
 	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC
 	memory, disk = divide(p.cfg.Lend, memoryAllowed()/20*19, int64(fs.Bavail)*fs.Bsize/10*8, inMemory)
 	if memory <= 0 {
-		return 0, 0, fmt.Errorf("%s is kept in memory, and --disk leaves jobs none: lend less, or give --dir a folder on a disk", p.dir)
+		return 0, 0, fmt.Errorf("%s is kept in memory, and --disk leaves jobs none: lend less, or give --dir a folder on a disk", p.cfg.Dir)
 	}
 	return memory, disk, nil
 }

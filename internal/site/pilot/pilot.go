@@ -10,17 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
@@ -32,7 +29,7 @@ import (
 type Config struct {
 	Invitation *api.Invitation
 	Proxy      string
-	// Dir is where the pilot works. It touches only its own subfolder there, and removes that when it leaves.
+	// Dir is where the pilot works. It makes a folder of its own there, and removes that when it leaves.
 	Dir  string
 	Name string
 	// Lend is what jobs may use. Zero fields are taken from the machine.
@@ -63,15 +60,11 @@ type Config struct {
 	IdleExit time.Duration
 }
 
-// workDir is the pilot's own folder in its Dir.
-const workDir = "tess-work"
-
 // Pilot is a checked machine, ready to Run.
 type Pilot struct {
 	cfg     Config
 	log     *slog.Logger
-	dir     string
-	lock    *os.File
+	folder  *folder
 	roster  rosters
 	boxes   *sandbox.Host
 	machine *api.Machine
@@ -88,22 +81,11 @@ type Pilot struct {
 
 // New checks the machine and claims the pilot's folder. The caller must Close it.
 func New(cfg Config) (*Pilot, error) {
-	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, workDir), notice: newNotice(), alarm: time.AfterFunc}
-	err := os.MkdirAll(p.dir, 0o700)
+	folder, err := newFolder(cfg.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("make the pilot's folder: %w", err)
 	}
-	if p.dir, err = localpath.Abs(p.dir); err != nil {
-		return nil, err
-	}
-	if p.lock, err = os.Open(p.dir); err != nil {
-		return nil, err
-	}
-	// Some shared file systems have no locks, which is no reason not to work there.
-	if err := unix.Flock(int(p.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
-		p.lock.Close()
-		return nil, fmt.Errorf("another pilot is using %s: give each its own --dir", cfg.Dir)
-	}
+	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), folder: folder, notice: newNotice(), alarm: time.AfterFunc}
 	if err := p.inspect(); err != nil {
 		p.Close()
 		return nil, err
@@ -116,12 +98,8 @@ func (p *Pilot) Close() {
 	if p.boxes != nil {
 		p.boxes.Close()
 	}
-	if err := sandbox.RemoveAll(p.dir); err != nil {
-		p.log.Warn("could not clean up", "error", err)
-	}
 	p.roster.leave()
-	_ = unix.Flock(int(p.lock.Fd()), unix.LOCK_UN) // a sandbox that is being started has a copy of the file
-	p.lock.Close()
+	p.folder.remove()
 }
 
 // Cores is how many the pilot lends.
@@ -150,7 +128,9 @@ func (p *Pilot) Run(ctx context.Context) error {
 	if err := p.exposure(); err != nil {
 		return err
 	}
-	ctx, cancel := p.notice.until(ctx)
+	held, release := p.folder.lock.Guard(ctx)
+	defer release()
+	ctx, cancel := p.notice.until(held)
 	defer cancel()
 	if !p.cfg.End.IsZero() {
 		drain := p.alarm(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
@@ -177,6 +157,9 @@ func (p *Pilot) Run(ctx context.Context) error {
 	}
 	for {
 		if err := p.lend(ctx, data.caches); !errors.Is(err, errGrown) {
+			if lost := context.Cause(held); errors.Is(lost, dirlock.ErrLost) {
+				return lost
+			}
 			return err
 		}
 	}
@@ -184,7 +167,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 
 // lend is one incarnation of the pilot, in which what its machine offers stays the same.
 func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
-	if p.runner, err = p.newRunner(source, p.checkpoints, p.uplink.directory); err != nil {
+	if p.runner, err = p.newRunner(source, fencedSaves{p.checkpoints, p.folder.lock}, p.uplink.directory); err != nil {
 		return err
 	}
 	defer p.runner.Close()
@@ -196,7 +179,7 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 
 func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
 	return job.NewRunner(job.Config{
-		Dir: filepath.Join(p.dir, "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
+		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
 		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,

@@ -133,17 +133,3 @@ func TestOrphanHoldsAResultForSixtyLeases(t *testing.T) {
 		t.Errorf("gave up a result only %v after its job began", stayed)
 	}
 }
-
-func TestTwoPilotsMayNotShareAFolder(t *testing.T) {
-	cfg := pilot.Config{Dir: t.TempDir()}
-	must(t, os.WriteFile(cfg.Dir+"/notes", nil, 0o600))
-	first, err := pilot.New(cfg)
-	must(t, err)
-	if _, err := pilot.New(cfg); err == nil || !strings.Contains(err.Error(), "another pilot") {
-		t.Errorf("got %v", err)
-	}
-	first.Close()
-	if entries, _ := os.ReadDir(cfg.Dir); len(entries) != 1 || entries[0].Name() != "notes" {
-		t.Errorf("the folder holds %v", entries)
-	}
-}

@@ -1,6 +1,7 @@
 package pilot_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"testing"
@@ -84,7 +85,7 @@ func (s *script) startPilot(cfg pilot.Config, prepare ...func(*pilot.Pilot)) {
 	var err error
 	cfg.Invitation, err = auth.ReadInvitation(s.grid.Invitation(&api.Node{Name: "s0", Role: api.Role_ROLE_SITE, Site: "s0"}))
 	must(t, err)
-	cfg.Dir, cfg.Name, cfg.Lend = t.TempDir(), "p", &api.Resources{Cores: 4}
+	cfg.Dir, cfg.Name, cfg.Lend = cmp.Or(cfg.Dir, t.TempDir()), "p", &api.Resources{Cores: 4}
 	s.pilot, err = pilot.New(cfg)
 	must(t, err)
 	for _, step := range prepare {

@@ -61,6 +61,9 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		report, result := s.attempt.Run(ctx)
 		vacate()
 		s.eviction.explain(report)
+		if err := l.folder.lock.Check(); err != nil { // the program may have run while its files were cleared away
+			report, result = explained(report, err), nil
+		}
 		report.Fit()
 		if result != nil && ctx.Err() == nil {
 			if didItsWork(report) {

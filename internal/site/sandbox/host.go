@@ -74,11 +74,7 @@ type Host struct {
 // allows isolation. That sandbox is kept for the first job. If a fault keeps it from
 // finding out, it fails.
 func New(cfg Config) (*Host, error) {
-	if left, _ := os.ReadDir(cfg.Dir); len(left) > 0 { // an earlier pilot was killed
-		if dir, err := resolve(cfg.Dir); err == nil {
-			killStrays(dir)
-		}
-	}
+	EndStrays(cfg.Dir)
 	if err := RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
@@ -119,6 +115,15 @@ func New(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	return h, nil
+}
+
+// EndStrays ends the processes that a killed Host's sandboxes left running without namespaces. dir is its Config.Dir.
+func EndStrays(dir string) {
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		if dir, err := resolve(dir); err == nil {
+			killStrays(dir)
+		}
+	}
 }
 
 // Isolation returns nil if sandboxes are isolated, and otherwise why they are not.

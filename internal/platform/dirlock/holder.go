@@ -1,0 +1,77 @@
+package dirlock
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Holder is what a mark says.
+type Holder struct {
+	Host string
+	PID  int
+	// Seen is its last beat, by its own clock.
+	Seen time.Time
+
+	place string // see placeOf
+	nonce string
+}
+
+func (h Holder) renewed() Holder {
+	h.Seen, h.nonce = time.Now(), rand.Text()[:10]
+	return h
+}
+
+func (h Holder) name() string {
+	return fmt.Sprintf("%d,%d,%s,%s,%s", h.PID, h.Seen.Unix(), h.place, h.nonce, url.QueryEscape(h.Host))
+}
+
+func parseHolder(name string) (h Holder, ok bool) {
+	var seen int64
+	if _, err := fmt.Sscan(strings.ReplaceAll(name, ",", " "), &h.PID, &seen, &h.place, &h.nonce, &h.Host); err != nil {
+		return h, false
+	}
+	host, err := url.QueryUnescape(h.Host)
+	h.Host, h.Seen = host, time.Unix(seen, 0)
+	return h, err == nil
+}
+
+func hostname() string {
+	if host, _ := os.Hostname(); host != "" {
+		return host
+	}
+	return "?"
+}
+
+// localDisk is the place of every lock on a disk that only one kernel at a time can mount.
+const localDisk = "local"
+
+// placeOf names the reach that the kernel's lock on a file is sure to have. On a shared file system that is one mount, until the machine restarts.
+func placeOf(path string) string {
+	if Local(path) {
+		return localDisk
+	}
+	var stat unix.Stat_t
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || unix.Stat(path, &stat) != nil {
+		return rand.Text()
+	}
+	return fmt.Sprintf("%s-%d", bytes.TrimSpace(boot), stat.Dev)
+}
+
+// Local reports whether path is on a kind of file system that is known to be this machine's own.
+func Local(path string) bool {
+	const zfs, bcachefs = 0x2fc12fc1, 0xca451a4e
+	var fs unix.Statfs_t
+	return unix.Statfs(path, &fs) == nil && slices.Contains([]uint32{
+		unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfs, bcachefs,
+		unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC,
+	}, uint32(fs.Type)) //nolint:gosec // Linux's own numbers have 32 bits
+}
