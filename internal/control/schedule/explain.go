@@ -110,9 +110,7 @@ func (s *Scheduler) Explain(spec Job) Wait {
 }
 
 // Runnable reports whether any waiting job fits a pilot.
-func (s *Scheduler) Runnable() bool {
-	return len(s.state.Feeds) > 0 || slices.ContainsFunc(s.state.Window, func(j *state.Job) bool { return len(j.Feed.Class.Shapes) > 0 })
-}
+func (s *Scheduler) Runnable() bool { return s.state.Runnable() }
 
 // AwaitsSteadyPilots reports whether a job is kept to machines that are never reclaimed, and none of its kind has come.
 func (s *Scheduler) AwaitsSteadyPilots() bool {

@@ -64,15 +64,7 @@ func (s *Scheduler) CloseTask(id uint64) {
 	for len(t.Waiting) > 0 {
 		s.drop(t.Waiting[len(t.Waiting)-1])
 	}
-	for _, f := range t.Feeds {
-		f.Spans = slices.DeleteFunc(f.Spans, func(sp state.Span) bool {
-			if sp.Task == t {
-				f.Outside -= int(sp.To - sp.From)
-			}
-			return sp.Task == t
-		})
-		s.state.Requeue(f)
-	}
+	s.state.DropSpans(t)
 	t.Owner.Tasks--
 	delete(s.tasks, id)
 }
@@ -134,15 +126,7 @@ func (s *Scheduler) fill() (more bool) {
 			}
 			n = state.FeedFloor
 		}
-		sp := f.Spans[0]
-		sp.To = min(sp.To, sp.From+n)
-		f.Spans[0].From = sp.To
-		if sp.To == f.Spans[0].To {
-			f.Spans = f.Spans[1:]
-		}
-		f.Outside -= int(sp.To - sp.From)
-		sp.Task.Outside -= int(sp.To - sp.From)
-		s.state.Requeue(f)
+		sp := s.state.Next(f, n)
 		for _, j := range s.state.Queue.Waiting(sp.Task.ID, sp.From, sp.To) {
 			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
 				continue

@@ -1,29 +1,24 @@
 package state
 
 import (
+	"cmp"
 	"container/heap"
 	"math/bits"
-	"slices"
 
 	"example.org/tess/internal/control/schedule/spec"
 )
 
 // A feed is one user's jobs of one class. Those outside the window cost only their spans.
 type feed struct {
-	User     *User
-	Class    *Class
-	Spans    []Span
-	Outside  int
-	counted  int // in Scheduler.outside
-	Windowed int
-	Inputs   int // of those in the window
-	pos      int // in Scheduler.feeds, or -1
-}
-
-// A Span is some consecutive jobs of a task.
-type Span struct {
-	Task     *Task
-	From, To uint32
+	User         *User
+	Class        *Class
+	small, large spanList // by the size of the task: the former go first
+	Outside      int
+	counted      int  // in Grid.outside
+	runnable     bool // it is counted in Grid.runnable
+	Windowed     int
+	Inputs       int // of those in the window
+	pos          int // in Grid.Feeds, or -1
 }
 
 // Each class costs time at every match. Past exactFeeds of one user's, classes go by the first
@@ -62,30 +57,11 @@ func (s *Grid) coarse(memory int64) int64 {
 	return rounded
 }
 
-// Postpone leaves jobs outside the window until f's turn comes.
-func (s *Grid) Postpone(f *feed, sp Span) {
-	if !slices.Contains(sp.Task.Feeds, f) {
-		sp.Task.Feeds = append(sp.Task.Feeds, f)
-	}
-	switch last := len(f.Spans) - 1; {
-	case last >= 0 && f.Spans[last].Task == sp.Task && f.Spans[last].To == sp.From:
-		f.Spans[last].To = sp.To
-	case sp.Task.Small():
-		at := slices.IndexFunc(f.Spans, func(o Span) bool { return !o.Task.Small() })
-		if at < 0 {
-			at = len(f.Spans)
-		}
-		f.Spans = slices.Insert(f.Spans, at, sp)
-	default:
-		f.Spans = append(f.Spans, sp)
-	}
-	f.Outside += int(sp.To - sp.From)
-	sp.Task.Outside += int(sp.To - sp.From)
-	s.Requeue(f)
-}
+// head returns the span that is next, or nil.
+func (f *feed) head() *queuedSpan { return cmp.Or(f.small.first, f.large.first) }
 
 // Pressing reports whether f has jobs that must enter the window even if it is full.
-func (f *feed) Pressing() bool { return f.Presses(f.Spans[0].Task) }
+func (f *feed) Pressing() bool { return f.Presses(f.head().Task) }
 
 // Presses reports whether a job of t in f must enter the window even if it is full.
 func (f *feed) Presses(t *Task) bool {
@@ -94,13 +70,18 @@ func (f *feed) Presses(t *Task) bool {
 
 // Requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
 func (s *Grid) Requeue(f *feed) {
-	open := len(f.Spans) > 0 && len(f.Class.Shapes) > 0
+	open := f.head() != nil && len(f.Class.Shapes) > 0
 	s.outside -= f.counted
 	f.counted = 0
 	if open {
 		f.counted = f.Outside
 	}
 	s.outside += f.counted
+	if runnable := len(f.Class.Shapes) > 0 && (open || f.Windowed > 0); runnable && !f.runnable {
+		s.runnable, f.runnable = s.runnable+1, true
+	} else if !runnable && f.runnable {
+		s.runnable, f.runnable = s.runnable-1, false
+	}
 	switch {
 	case open && f.pos < 0:
 		heap.Push(&s.Feeds, f)
@@ -110,6 +91,9 @@ func (s *Grid) Requeue(f *feed) {
 		heap.Remove(&s.Feeds, f.pos)
 	}
 }
+
+// Runnable reports whether any waiting job is of a class that fits a pilot.
+func (s *Grid) Runnable() bool { return s.runnable > 0 }
 
 type feedHeap []*feed
 

@@ -29,9 +29,10 @@ type Grid struct {
 	Version   int                // counts changes to the shapes
 	Serial    uint64             // orders users and jobs by arrival
 
-	Window  []*Job   // the waiting jobs that are planned for, in no particular but a repeatable order
-	Feeds   feedHeap // feeds that have jobs outside the window and fit some pilot
-	outside int      // jobs in those feeds
+	Window   []*Job   // the waiting jobs that are planned for, in no particular but a repeatable order
+	Feeds    feedHeap // feeds that have jobs outside the window and fit some pilot
+	outside  int      // jobs in those feeds
+	runnable int      // feeds that fit some pilot, and have jobs in the window or outside
 
 	Pilots  map[uint64]*Pilot
 	away    []away // oldest first

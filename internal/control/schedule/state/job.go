@@ -12,9 +12,9 @@ import (
 type Task struct {
 	spec.Task
 	Owner    *User
-	Waiting  []*Job  // those in the window
-	Outside  int     // the jobs in its spans
-	Feeds    []*feed // that may hold its spans
+	Waiting  []*Job        // those in the window
+	Outside  int           // the jobs in its spans
+	spans    []*queuedSpan // in no particular order
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
