@@ -24,8 +24,6 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// OverviewName is the fully-qualified name of the Overview service.
 	OverviewName = "tess.v1.Overview"
-	// CopiesName is the fully-qualified name of the Copies service.
-	CopiesName = "tess.v1.Copies"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -38,8 +36,6 @@ const (
 const (
 	// OverviewGridProcedure is the fully-qualified name of the Overview's Grid RPC.
 	OverviewGridProcedure = "/tess.v1.Overview/Grid"
-	// CopiesCheckProcedure is the fully-qualified name of the Copies's Check RPC.
-	CopiesCheckProcedure = "/tess.v1.Copies/Check"
 )
 
 // OverviewClient is a client for the tess.v1.Overview service.
@@ -114,80 +110,4 @@ type UnimplementedOverviewHandler struct{}
 
 func (UnimplementedOverviewHandler) Grid(context.Context, *GridRequest) (*GridState, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Overview.Grid is not implemented"))
-}
-
-// CopiesClient is a client for the tess.v1.Copies service.
-type CopiesClient interface {
-	// Check gives only the problems of the stores.
-	Check(context.Context, *GridRequest) (*GridState, error)
-}
-
-// NewCopiesClient constructs a client for the tess.v1.Copies service. By default, it uses the
-// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
-// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
-// connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewCopiesClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) CopiesClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	copiesMethods := File_api_overview_proto.Services().ByName("Copies").Methods()
-	return &copiesClient{
-		check: connect.NewClient[GridRequest, GridState](
-			httpClient,
-			baseURL+CopiesCheckProcedure,
-			connect.WithSchema(copiesMethods.ByName("Check")),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// copiesClient implements CopiesClient.
-type copiesClient struct {
-	check *connect.Client[GridRequest, GridState]
-}
-
-// Check calls tess.v1.Copies.Check.
-func (c *copiesClient) Check(ctx context.Context, req *GridRequest) (*GridState, error) {
-	response, err := c.check.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// CopiesHandler is an implementation of the tess.v1.Copies service.
-type CopiesHandler interface {
-	// Check gives only the problems of the stores.
-	Check(context.Context, *GridRequest) (*GridState, error)
-}
-
-// NewCopiesHandler builds an HTTP handler from the service implementation. It returns the path on
-// which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewCopiesHandler(svc CopiesHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	copiesMethods := File_api_overview_proto.Services().ByName("Copies").Methods()
-	copiesCheckHandler := connect.NewUnaryHandlerSimple(
-		CopiesCheckProcedure,
-		svc.Check,
-		connect.WithSchema(copiesMethods.ByName("Check")),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/tess.v1.Copies/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case CopiesCheckProcedure:
-			copiesCheckHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedCopiesHandler returns CodeUnimplemented from all methods.
-type UnimplementedCopiesHandler struct{}
-
-func (UnimplementedCopiesHandler) Check(context.Context, *GridRequest) (*GridState, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Copies.Check is not implemented"))
 }

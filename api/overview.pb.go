@@ -91,7 +91,7 @@ type GridState struct {
 	Nodes         []*NodeState           `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`  // what `tess grid --check` prints; empty when all is well
 	Reading       bool                   `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"`   // the only problem is that stores are still reading their copies: ask again with the same ticket
-	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"` // the leader has the stores read their copies, as those of release 0.5 and before do not
+	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"` // always set; without it the command of release 0.6 does not trust a check
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -600,9 +600,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.tess.v1.NodeStatusR\x06status2<\n" +
 	"\bOverview\x120\n" +
-	"\x04Grid\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridState2;\n" +
-	"\x06Copies\x121\n" +
-	"\x05Check\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridStateB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04Grid\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridStateB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_overview_proto_rawDescOnce sync.Once
@@ -641,11 +639,9 @@ var file_api_overview_proto_depIdxs = []int32{
 	10, // 7: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
 	3,  // 8: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
 	0,  // 9: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	0,  // 10: tess.v1.Copies.Check:input_type -> tess.v1.GridRequest
-	1,  // 11: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	1,  // 12: tess.v1.Copies.Check:output_type -> tess.v1.GridState
-	11, // [11:13] is the sub-list for method output_type
-	9,  // [9:11] is the sub-list for method input_type
+	1,  // 10: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	10, // [10:11] is the sub-list for method output_type
+	9,  // [9:10] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -665,7 +661,7 @@ func file_api_overview_proto_init() {
 			NumEnums:      0,
 			NumMessages:   9,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_overview_proto_goTypes,
 		DependencyIndexes: file_api_overview_proto_depIdxs,

@@ -1,12 +1,21 @@
 package api
 
 import (
+	"errors"
 	"runtime/debug"
 	"slices"
 )
 
 // Release is the number of the release that this build is, or leads up to.
 const Release = "0.7.0"
+
+// OldestPeer is the oldest release whose servers, pilots and clients may run beside this one's.
+const OldestPeer = "0.6.0"
+
+// TooOld is the refusal of what is older.
+func TooOld(what string) error {
+	return errors.New(what + " is of a release before " + OldestPeer + ", which cannot work with release " + Release + ": upgrade it")
+}
 
 // Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
 const Vocabulary = 9

@@ -26,9 +26,7 @@ func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, oth
 			resp.Unseen = paths
 		} else {
 			var err error
-			if resp, err = c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths}); connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
-				break
-			} else if err != nil {
+			if resp, err = c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths}); err != nil {
 				return nil, nil, err
 			}
 		}

@@ -52,7 +52,7 @@ type connections struct {
 	directory   atomic.Pointer[api.Directory] // the stores that the grid last named
 	cache       cache
 	noted       sync.Once
-	upgraded    atomic.Bool // no matchmaker is of release 0.4
+	recent      atomic.Bool // the grid is known not to be too old
 }
 
 // Open is [LoadConfig] and then [New].
@@ -129,7 +129,7 @@ func (c *Client) Connect() (*http.Client, string, connect.ClientOption) {
 	web := dial.WithToken(c.matchmakers, func() string { return c.token })
 	return web, dial.MatchmakerURL,
 		connect.WithClientOptions(
-			connect.WithInterceptors(retrying(c.patience), c.awaitingUpgrade(api.NewSoftwareClient(web, dial.MatchmakerURL))),
+			connect.WithInterceptors(retrying(c.patience), c.refusingOldGrids(api.NewTasksClient(web, dial.MatchmakerURL))),
 			connect.WithAcceptCompression("gzip", nil, nil), // it costs the leader more than it saves
 		)
 }

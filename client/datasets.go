@@ -115,9 +115,6 @@ func (c *Client) UploadDataset(ctx context.Context, name string, files []File, p
 	}
 	defer c.unreserve(ctx, req.GetUpload())
 	dataset, err := c.Datasets.AddDataset(ctx, req)
-	if err == nil && dataset.GetAliases() < uint64(len(leftOut)) {
-		leftOut = []string{"Some files are in the dataset once for each link to them, since the grid's release is 0.5. Upload them again once it is upgraded."}
-	}
 	if err == nil {
 		c.note(leftOut...)
 	}

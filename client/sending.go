@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -62,7 +61,7 @@ func (s *sending) store(ctx context.Context, members []parcel.Source, note []byt
 	return u, nil
 }
 
-// send stores what a task brings. It also makes sure of the task's software, which the first releases would ignore.
+// send stores what a task brings. Meanwhile it makes sure of the task's software, so that a wrong name costs no long upload.
 func (s *sending) send(ctx context.Context, l *attachments, software string) (bundle, image *api.Upload, err error) {
 	if l.bundle != nil || l.image != nil {
 		s.warmStores(ctx)
@@ -71,7 +70,7 @@ func (s *sending) send(ctx context.Context, l *attachments, software string) (bu
 	if software != "" {
 		group.Go(func() error {
 			_, err := s.Software.ListSoftware(ctx, &api.ListSoftwareRequest{Name: software})
-			return orUpgrade(err)
+			return err
 		})
 	}
 	group.Go(func() (err error) {
@@ -85,13 +84,6 @@ func (s *sending) send(ctx context.Context, l *attachments, software string) (bu
 	})
 	err = group.Wait()
 	return bundle, image, err
-}
-
-func orUpgrade(err error) error {
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return errors.New("this grid cannot store software, images or large files by content until its matchmakers are upgraded")
-	}
-	return err
 }
 
 // sendBundle stores what a task sends. A few small files go as a tar file, with no search for what the grid has.
@@ -174,7 +166,7 @@ func (s *sending) findPacks(ctx context.Context, draft *filetree.Draft) error {
 	}
 	found, err := s.Software.FindPacks(ctx, &api.FindPacksRequest{Sample: draft.Sample(sample), Private: s.private})
 	if err != nil {
-		return orUpgrade(err)
+		return err
 	}
 	stores, tables := s.storesAt(found.GetStores()), make([][]byte, len(found.GetPacks()))
 	err = filetree.Spread(ctx, len(tables), atOnce, func() func(int) error {

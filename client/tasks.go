@@ -80,11 +80,6 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	var resp *api.SubmitResponse
 	sender := &sending{Client: c, private: spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() error {
-		if after := spec.GetAfter(); len(after) > 0 { // the first releases would ignore it, and start the task at once
-			if lineage, err := c.Lineage(ctx, after[0]); lineage == nil {
-				return cmp.Or(err, errors.New("this grid cannot wait for a task until its matchmakers are upgraded"))
-			}
-		}
 		bundle, image, err := sender.send(ctx, local, spec.GetSoftware())
 		if err != nil {
 			return err

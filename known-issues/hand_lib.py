@@ -2,8 +2,6 @@
 
 from operator_lib import *
 
-OLD5 = os.environ["TESS_05"]
-
 
 class Hand:
     def __init__(

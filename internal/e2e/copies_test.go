@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"errors"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -59,41 +57,4 @@ func TestTheCheckDoesNotPassOverABadCopy(t *testing.T) {
 		g.Run("get", task, t.TempDir())
 		startNodes(t, g, name)
 	}
-}
-
-func TestUnderAnOldLeaderAnUpgradedMatchmakerChecksTheStores(t *testing.T) {
-	t.Parallel()
-	oldProgram, program := buildRelease(t, release04), gridtest.Build(t)
-	old := foundLegacy(t, oldProgram)
-	task := old.Run("submit", "--count", "60", "--wait", "--", "head", "-c", "100000", "/dev/urandom")
-	awaitHealthy(old.Grid)
-	g := old.Using(program)
-	if stdout, _, code := g.Try("grid", "--check", "--deep"); code != 1 || !strings.Contains(stdout, "upgrade one of them") {
-		t.Fatalf("with no upgraded matchmaker the check exits %d: %s", code, stdout)
-	}
-
-	command := g.Processes()[0].Argv[0]
-	restartAs := func(program, name string, emptied bool) {
-		g.Kill(name)
-		err := errors.Join(os.Remove(command), os.Symlink(program, command))
-		if emptied {
-			err = errors.Join(err, os.RemoveAll(g.Process(name).Dir))
-		}
-		if err := errors.Join(err, g.Start(name)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	for name, member := range standings(g) {
-		if member.State == "follower" {
-			restartAs(program, name, false)
-			awaitVoting(g, name)
-			break
-		}
-	}
-	for _, name := range named(g, "store") {
-		awaitHealthy(g)
-		restartAs(oldProgram, name, true)
-	}
-	awaitHealthy(g)
-	g.Run("get", task, t.TempDir())
 }

@@ -33,7 +33,7 @@ import (
 
 const oneDay = 24 * time.Hour
 
-// aged is a grid that the last release has run for years.
+// aged is a grid that release 0.4 has run for years.
 type aged struct {
 	*nemesis
 	old, program string
@@ -64,12 +64,22 @@ func foundAged(t *testing.T, old string) *aged {
 	a.Run("admin", "backup", "young")
 	a.Write(a.Work, "aged", a.age(must(os.ReadFile(filepath.Join(a.Work, "young")))))
 	a.restore("aged")
-	a.Grid = a.Using(a.program) // the operator's, as the changelog asks
-	a.Eventually("the check's only complaint is that no matchmaker is upgraded", func() bool {
-		stdout, _, code := a.Try("grid", "--check")
-		return code == 1 && strings.HasPrefix(stdout, "the matchmakers are of an older release") && strings.Count(strings.TrimSpace(stdout), "\n") == 0
-	})
+	a.Grid = a.Using(a.program)
 	return a
+}
+
+// upgrade stops every node, and starts it again with this build.
+func (a *aged) upgrade() {
+	if a.audit(); a.archives() != 0 {
+		a.t.Fatal("usage has moved before the upgrade")
+	}
+	for _, p := range a.Processes() {
+		a.Kill(p.Name)
+	}
+	a.check(localgrid.Install(a.program, a.Processes()[0].Argv[0]))
+	for _, p := range a.Processes() {
+		a.check(a.Start(p.Name))
+	}
 }
 
 // age adds to a backup the rows that those years would have left.
@@ -186,7 +196,7 @@ func (a *aged) leader() (name string) {
 	return name
 }
 
-// Years of usage move to the stores once the last matchmaker is upgraded. Whatever fails, an answer is the same or there is none.
+// Years of usage move to the stores once the grid is upgraded. Whatever fails, an answer is the same or there is none.
 func TestPromisesHoldForOldUsage(t *testing.T) {
 	onlyInTheLongCheck(t)
 	old := buildRelease(t, release04)
@@ -195,21 +205,14 @@ func TestPromisesHoldForOldUsage(t *testing.T) {
 		t.Parallel()
 		a := foundAged(t, old)
 		defer a.keepAsking()()
-		for _, name := range a.shuffled(named(a.Grid, "matchmaker")) {
-			time.Sleep(2 * a.lease)
-			if a.audit(); a.archives() != 0 {
-				t.Fatalf("usage has moved before %s is upgraded", name)
-			}
-			a.run(name, a.program)
-			awaitVoting(a.Grid, name)
-		}
+		a.upgrade()
 		strikeLeader := func() { // about when it starts to move
 			name := a.leader()
 			time.Sleep(a.lease + a.while(0.5))
 			a.fail(a.pick("kill", "pause"), a.while(1), name)
 		}
 		strikeLeader()
-		a.awaitMove() // to stores of the last release
+		a.awaitMove()
 		a.check(os.Rename(filepath.Join(a.Work, "latest"), filepath.Join(a.Work, "moved")))
 		for _, name := range a.shuffled(named(a.Grid, "store")) {
 			a.awaitCheck()
@@ -237,28 +240,15 @@ func TestPromisesHoldForOldUsage(t *testing.T) {
 		a.audit()
 	})
 
-	// That needs no downgrade, since a new leader takes a member that it has never heard to be upgraded.
-	t.Run("when a matchmaker of the last release returns after the move", func(t *testing.T) {
+	t.Run("when a matchmaker of that release returns after the move", func(t *testing.T) {
 		t.Parallel()
 		a := foundAged(t, old)
-		members := a.shuffled(named(a.Grid, "matchmaker"))
-		late, others := members[0], members[1:]
-		for _, name := range others {
-			a.run(name, a.program)
-			awaitVoting(a.Grid, name)
-		}
-		a.run(late, a.program)
+		late := a.pick(named(a.Grid, "matchmaker")...)
+		a.upgrade()
 		a.awaitMove()
 		wipe(t, a.Grid, late)
 		a.run(late, old)
-		a.Eventually(late+" stops or leads", func() bool {
-			if state := standings(a.Grid)[late].State; state == "follower" {
-				name := a.leader()
-				a.run(name, a.program)
-				awaitVoting(a.Grid, name)
-			}
-			return !a.Running(late) || a.leader() == late
-		})
+		a.Eventually(late+" stops", func() bool { return !a.Running(late) })
 		a.audit()
 		a.run(late, a.program)
 		awaitVoting(a.Grid, late)

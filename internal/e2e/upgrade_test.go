@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,13 +13,14 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// The commits whose stored state and running servers every later build must get along with.
-const release04, release05 = "5283ddd", "dfe7d0b"
+// The commits whose stored state every later build must open. The servers of the last may also run beside this build's.
+const release04, release05, release06 = "5283ddd", "dfe7d0b", "e196230a"
 
 // buildRelease builds one from the repository's history, since a stored grid's certificates would expire.
 func buildRelease(t *testing.T, commit string) string {
@@ -90,6 +92,7 @@ func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
 
 func TestUpgradeFromRelease04(t *testing.T) { testUpgrade(t, release04) }
 func TestUpgradeFromRelease05(t *testing.T) { testUpgrade(t, release05) }
+func TestUpgradeFromRelease06(t *testing.T) { testUpgrade(t, release06) }
 
 func testUpgrade(t *testing.T, commit string) {
 	t.Parallel()
@@ -107,6 +110,8 @@ func testUpgrade(t *testing.T, commit string) {
 			g.Wait(name)
 		}
 		g.Eventually("the job has saved and let go", func() bool { return status(t, g.Grid, halfway).GetQueued() == 1 })
+		// These wait in the queue through the upgrade. Release 0.4 would have pasted the job's number into the second, as code.
+		plain, doubtful := g.Run("submit", "--", "sh", "-c", "echo {job}"), g.Run("submit", "--", "sh", "-c", "job=mine; echo ${job}")
 		next := 1 // it may have run on each pilot before that was stopped
 		for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(halfway, 10, 64)), "") {
 			for _, a := range must(job, err).GetAttempts() {
@@ -133,6 +138,17 @@ func testUpgrade(t *testing.T, commit string) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 
+		if commit != release06 { // only that one recorded whose rules a task has
+			now.Eventually("the doubtful task is held", func() bool { return status(t, now, doubtful).GetHeld() == 1 })
+			now.Run("release", doubtful)
+		}
+		for task, want := range map[string]string{plain: "0", doubtful: "mine"} {
+			now.Run("wait", task)
+			if got := now.Run("logs", "--stdout", task+".0"); got != want {
+				t.Errorf("task %s printed %q, not %q", task, got, want)
+			}
+		}
+
 		// With the caches emptied, the origin proves a file against what the earlier release hashed.
 		wipe(t, now, named(now, "cache")...)
 		startNodes(t, now, named(now, "cache")...)
@@ -146,6 +162,11 @@ func testUpgrade(t *testing.T, commit string) {
 
 	if commit == release05 {
 		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
+	}
+
+	if commit != release06 {
+		t.Run("its servers, pilots and clients are refused", func(t *testing.T) { testOldPeers(t, old) })
+		return
 	}
 
 	t.Run("a server at a time, under load, with old clients", func(t *testing.T) {
@@ -215,4 +236,32 @@ func testWaitingChains(t *testing.T, program string) {
 			t.Errorf("task %s printed %q, not %q", task, got, want)
 		}
 	}
+}
+
+func testOldPeers(t *testing.T, old string) {
+	t.Parallel()
+	const cause = "of a release before 0.6.0"
+	g, program := foundLegacy(t, old), gridtest.Build(t)
+	refuses(t, g.Using(program), "the grid is "+cause, "submit", "--", "true")
+	for _, p := range g.Processes() {
+		g.Kill(p.Name)
+	}
+
+	now := gridtest.Open(t, g.Dir, g.shape, program)
+	now.Run("submit", "--wait", "--", "true")
+	refuses(t, now.Using(old), "this tess is "+cause, "submit", "--", "true")
+	// An old origin drops the error with which it is put out, and only exits.
+	for role, want := range map[string]string{"pilot": cause, "cache": cause, "relay": cause, "origin": "", "matchmaker": "upgrade tess"} {
+		p := now.Process(named(now, role)[0])
+		now.Kill(p.Name)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		out, err := exec.CommandContext(ctx, old, p.Argv[1:]...).CombinedOutput()
+		if ctx.Err() != nil || !strings.Contains(string(out), want) {
+			t.Errorf("an old %s ended with %v, and said:\n%s", role, err, out)
+		}
+		cancel()
+		startNodes(t, now, p.Name)
+	}
+	awaitHealthy(now)
+	g.checkRecords(t, now)
 }

@@ -11,3 +11,5 @@
 **Test.** None.
 
 **Cost.** Such a task must be looked up with `tess status`.
+
+**Lapsed.** Release 0.7 refuses the submissions of clients of 0.5.0, so only a key that was used before an upgrade from that release can meet it.

@@ -9,4 +9,4 @@
 **Attempt, undone.** Its probe counted as a claim if the old address was silent. An independent model tester of the fixes then lost acknowledged tasks in 3 runs of 3 (bug 1561):
 the member's old copy started, took the seat back with a probe during a stall, and voted with a stale log. An old member cannot prove which copy it is.
 
-**Test.** Its script in `known-issues/`.
+**Lapsed.** Release 0.7 refuses matchmakers of 0.5.0, so its script is gone.

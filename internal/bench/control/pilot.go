@@ -46,7 +46,7 @@ func sameAttempt(a, b *api.AttemptID) bool {
 }
 
 func (p *pilot) arrive(ctx context.Context, grid api.GridClient) error {
-	resp, err := dial.Retry(ctx, time.Second, grid.Enter, &api.EnterRequest{Pilot: p.name})
+	resp, err := dial.Retry(ctx, time.Second, grid.Enter, &api.EnterRequest{Pilot: p.name, AllCaches: true})
 	if err != nil {
 		return fmt.Errorf("enter: %w", err)
 	}

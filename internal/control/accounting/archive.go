@@ -30,12 +30,9 @@ type Archive struct {
 	Batch  int
 }
 
-// Lead archives what is due, once a lease, until ctx ends. known says whether every matchmaker knows one of the queue's additions.
-func (a *Archive) Lead(ctx context.Context, known func(addition uint32) bool) {
-	run := func(addition uint32, what string, move func(context.Context) error) {
-		if !known(addition) {
-			return
-		}
+// Lead archives what is due, once a lease, until ctx ends.
+func (a *Archive) Lead(ctx context.Context) {
+	run := func(what string, move func(context.Context) error) {
 		if err := move(ctx); err != nil && ctx.Err() == nil {
 			a.Node.Log.Warn("could not archive "+what+"; will try again", "error", err)
 		}
@@ -46,8 +43,8 @@ func (a *Archive) Lead(ctx context.Context, known func(addition uint32) bool) {
 		case <-ctx.Done():
 			return
 		}
-		run(queue.Pieces, "who ran where", a.MoveVisits)
-		run(queue.OldUsage, "old usage", a.MoveUsage)
+		run("who ran where", a.MoveVisits)
+		run("old usage", a.MoveUsage)
 	}
 }
 

@@ -197,17 +197,17 @@ func TestWhichListingsShareAnEntry(t *testing.T) {
 
 func TestAStrictListingSharesWhatWasReadOnlyOnProof(t *testing.T) {
 	for name, c := range map[string]struct {
-		read             bool
-		adler            *uint32
-		stamps           map[string]uint64
-		unproven, shared bool
+		read   bool
+		adler  *uint32
+		stamps map[string]uint64
+		shared bool
 	}{
-		"never read":             {false, new(uint32(7)), nil, false, true},
-		"size alone":             {true, nil, nil, true, false},
-		"another origin's stamp": {true, nil, map[string]uint64{"other": 1}, true, false},
-		"the same stamp":         {true, nil, map[string]uint64{"other": 5, "o": 1}, false, true},
-		"a new stamp":            {true, nil, map[string]uint64{"o": 2}, false, false},
-		"the same adler32":       {true, new(uint32(7)), nil, false, true},
+		"never read":             {false, new(uint32(7)), nil, true},
+		"size alone":             {true, nil, nil, false},
+		"another origin's stamp": {true, nil, map[string]uint64{"other": 1}, false},
+		"the same stamp":         {true, nil, map[string]uint64{"other": 5, "o": 1}, true},
+		"a new stamp":            {true, nil, map[string]uint64{"o": 2}, false},
+		"the same adler32":       {true, new(uint32(7)), nil, true},
 	} {
 		f := newFixture(t)
 		f.append(&Append{Key: "1", Name: "d", Files: []*api.File{{Path: "p", Size: 10, Adler32: new(uint32(7))}}, Seal: &Seal{}}, nil)
@@ -215,11 +215,9 @@ func TestAStrictListingSharesWhatWasReadOnlyOnProof(t *testing.T) {
 			f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: 1, Hash: []byte("h"), Stamps: map[string]uint64{"o": 1}}}})
 		}
 		again := &api.File{Path: "p", Size: 10, Adler32: c.adler, Stamps: c.stamps}
-		unproven, err := Unproven(f.db, again)
-		f.check(err)
 		f.check(f.apply(&Command{Kind: &Command_StrictAppend{&Append{Key: "2", Name: "d", Files: []*api.File{again}, Seal: &Seal{}}}}).Err)
-		if shared := f.ids("d", 0)[0] == 1; unproven != c.unproven || shared != c.shared {
-			t.Errorf("%s: unproven %v and shared %v, want %v and %v", name, unproven, shared, c.unproven, c.shared)
+		if shared := f.ids("d", 0)[0] == 1; shared != c.shared {
+			t.Errorf("%s: shared %v, want %v", name, shared, c.shared)
 		}
 	}
 }

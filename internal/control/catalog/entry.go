@@ -84,22 +84,6 @@ func (s *Registration) unproven(entry, f *api.File, stamps map[string]uint64) bo
 	return f.Adler32 == nil && len(entry.GetHash()) > 0
 }
 
-// Unproven reports whether a plain Append would take a file of the archive for one that has been read, on its size alone.
-// If the file has been replaced since, jobs would then get the old bytes from a cache.
-func Unproven(r pebble.Reader, f *api.File) (bool, error) {
-	if f.Adler32 != nil {
-		return false, nil
-	}
-	place := &Place{}
-	_, err := record.Get(r, placeKey(f), place)
-	for _, s := range slices.Backward(place.GetRegistrations()) {
-		if entry, err := File(r, s.GetFile()); err != nil || s.fits(entry, f, f.GetStamps()) {
-			return s.unproven(entry, f, f.GetStamps()), err
-		}
-	}
-	return false, err
-}
-
 // add appends a registration, and if there are too many forgets the oldest claim, or else the oldest.
 func (p *Place) add(s *Registration) {
 	if len(p.GetRegistrations()) == maxRegistrations {

@@ -84,9 +84,6 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 	for _, origin := range origins {
 		all.Go(func() {
 			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
-			if connect.CodeOf(err) == connect.CodeUnimplemented { // an origin of release 0.5, which will never tell
-				answer, err = &api.HashResponse{}, nil
-			}
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()

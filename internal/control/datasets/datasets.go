@@ -30,13 +30,12 @@ const (
 // A Listing is some or all of the files of a new dataset, in order.
 type Listing struct {
 	Files     []*api.File
-	aliases   []*api.File // further names of its files, which must wait for queue.Safeguards: left out, they would go on meaning older files
+	aliases   []*api.File // further names of its files
 	Names     []string    // these two are empty for files that go by their paths
 	Variants  []uint32
 	Seal      *catalog.Seal
 	untrusted bool
-	strict    bool // some files would pass for ones already read, with nothing to prove it
-	proven    bool // the files are in the archive, and every matchmaker knows the rules of a proven append
+	proven    bool // the files are in the archive, and have been through prove
 }
 
 // AddDataset implements api.DatasetsHandler.
@@ -63,9 +62,6 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	})
 	if err != nil {
 		return nil, err
-	}
-	if floor > 0 && !svc.Front.Known(queue.Chains) {
-		return nil, frontend.ErrUpgrading
 	}
 	req.Key = cmp.Or(req.GetKey(), rand.Text())
 	l := &Listing{Seal: &catalog.Seal{Admin: frontend.IsAdmin(caller), VersionFloor: floor}}
@@ -140,8 +136,6 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
 		if l.proven {
 			command.Kind = &catalog.Command_ProvenAppend{ProvenAppend: a}
-		} else if l.strict {
-			command.Kind = &catalog.Command_StrictAppend{StrictAppend: a}
 		}
 		result, err := svc.Front.ProposeCatalog(ctx, command)
 		if last || err != nil {

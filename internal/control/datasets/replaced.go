@@ -15,7 +15,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -33,20 +32,12 @@ func (svc *Service) prove(ctx context.Context, l *Listing) error {
 	if l.untrusted {
 		claimant = auth.Caller(ctx).GetName()
 	}
-	if l.proven = svc.Front.Known(queue.Safeguards); !l.proven && len(l.aliases) > 0 {
-		return frontend.ErrUpgrading
-	}
+	l.proven = true
 	origins := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
-	all := slices.Concat(l.Files, l.aliases)
-	for _, f := range all {
-		if !l.proven { // other appends would keep the mark without the stamps
-			f.Pinned, f.OtherNames = false, nil
-		}
-	}
-	files, err := svc.pick(ctx, all, func(r pebble.Reader, f *api.File) (bool, error) {
+	files, err := svc.pick(ctx, slices.Concat(l.Files, l.aliases), func(r pebble.Reader, f *api.File) (bool, error) {
 		if len(f.GetStamps()) > 0 {
 			return false, nil
-		} else if l.proven && f.Adler32 == nil && (f.GetPinned() || len(holders(origins, f)) > 1) {
+		} else if f.Adler32 == nil && (f.GetPinned() || len(holders(origins, f)) > 1) {
 			return true, nil
 		}
 		return catalog.Doubtful(r, f, claimant)
@@ -58,17 +49,7 @@ func (svc *Service) prove(ctx context.Context, l *Listing) error {
 	if err != nil {
 		return err
 	}
-	if l.proven {
-		return svc.compare(ctx, l, unheard, claimant)
-	}
-	// This may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
-	// this request, no block of them can have left: an origin looks at the archive again before it serves what it has hashed.
-	files, err = svc.pick(ctx, l.Files, catalog.Unproven)
-	l.strict = len(files) > 0
-	if l.strict && !svc.Front.Known(queue.Abandoning) {
-		return frontend.ErrUpgrading
-	}
-	return err
+	return svc.compare(ctx, l, unheard, claimant)
 }
 
 // compare gives a listing its hashes. Its aliases get only the time that its files leave, and are not counted with them.

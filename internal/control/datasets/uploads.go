@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
 )
@@ -34,8 +33,6 @@ func (svc *Service) listUpload(ctx context.Context, req *api.AddDatasetRequest, 
 	}
 	if len(l.aliases) < len(isAlias) {
 		return invalid("an alias is no member of the upload %s", u.GetStored().GetObject())
-	} else if len(l.aliases) > 0 && !svc.Front.Known(queue.Safeguards) {
-		return frontend.ErrUpgrading
 	}
 	l.Seal.Restricted = true
 	if !req.GetPrivate() {

@@ -44,7 +44,7 @@ func (r *reconciler) flush() {
 		if len(r.pending.ops) == 0 {
 			r.pending = batch{}
 		}
-		cmd, err := queue.EncodeBatch(b.ops, r.settings, r.keepUntold)
+		cmd, err := queue.EncodeBatch(b.ops, r.settings)
 		if !r.check(err) {
 			return
 		}

@@ -39,7 +39,7 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	}
 	piece := j.Piece(a.id.Piece, a.end)
 	if late {
-		if spared := piece.Spare(report); spared != nil && r.Known(queue.Safeguards) {
+		if spared := piece.Spare(report); spared != nil {
 			return spared
 		}
 		return report
@@ -113,7 +113,7 @@ func (r *reconciler) regained(a *attempt, report *api.Report) bool {
 	piece := j.Piece(a.id.Piece, a.end)
 	for _, run := range slices.Backward(piece.Earlier) {
 		if last := run.GetAttempt().GetUsage(); last.GetSaves() > 0 {
-			return last.GetSavedS() < u.GetSavedS() && u.GetSavedS() <= piece.SavedS && r.Known(queue.Safeguards)
+			return last.GetSavedS() < u.GetSavedS() && u.GetSavedS() <= piece.SavedS
 		}
 	}
 	return false

@@ -57,11 +57,3 @@ func TestAPilotOnWhichEveryRunHangsDoesNotTakeAJobsLastTry(t *testing.T) {
 		t.Errorf("after its last try it is %s", j.State)
 	}
 }
-
-func TestNoLastTryIsSparedUntilEveryMemberKnowsOfThat(t *testing.T) {
-	g := start(t, nil)
-	g.oldMember.Store(true)
-	if task, _ := g.failThenHang(); g.job(task).State != queue.Failed {
-		t.Errorf("it is %s", g.job(task).State)
-	}
-}

@@ -38,7 +38,7 @@ type grid struct {
 	storesFull  atomic.Bool
 	storesDown  atomic.Bool
 	storeAlone  atomic.Bool
-	oldMember   atomic.Bool            // one matchmaker is still of release 0.5
+	oldMember   atomic.Bool            // one matchmaker is still of release 0.6
 	beforeApply atomic.Pointer[func()] // of each command to the queue
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
 	copies      atomic.Int32           // the receipts.Verdict on every output
@@ -77,7 +77,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	return g
 }
 
-func (g *grid) known(feature uint32) bool { return feature < queue.Safeguards || !g.oldMember.Load() }
+func (g *grid) known(feature uint32) bool { return feature < queue.Nights || !g.oldMember.Load() }
 
 // hooked is a queue that a test can slow down.
 type hooked struct {
@@ -197,7 +197,7 @@ func (g *grid) pilot(name string) *pilot {
 	session := g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: "s0", Region: "r0"})
 	conns := relayconn.NewClient(g.Matchmaker.Dialer, 10*time.Second)
 	g.t.Cleanup(conns.Close)
-	return &pilot{g: g, id: g.pilots, gotAt: map[string]uint64{}, client: relayClient{conns, g.relay.Address, session}}
+	return &pilot{g: g, id: g.pilots, tags: api.BuildTags(), gotAt: map[string]uint64{}, client: relayClient{conns, g.relay.Address, session}}
 }
 
 type relayClient struct {

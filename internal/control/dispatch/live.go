@@ -84,7 +84,7 @@ func (r *reconciler) recount(p *pilot) {
 	var now tally
 	if !p.expired && p.request != nil && (p.enrolled || r.troubled[p] || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
-		if m := p.request.GetMachine(); m.GetUnisolated() || m.GetOneUser() && m.GetVersion() == "" {
+		if p.request.GetMachine().GetUnisolated() {
 			now.unisolated = 1
 		}
 		for _, a := range p.attempts {

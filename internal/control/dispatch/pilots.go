@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -299,12 +298,13 @@ const congestedBytes = 100 << 20
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reconciler) enrol(p *pilot) {
 	req := p.request
-	// A relay of 0.5.0 lets a pilot outstay its site's token, and then no server accepts its attempts' capabilities.
-	ended := p.session.GetEndsMs() != 0 && p.session.GetEndsMs() < time.Now().UnixMilli()
 	if p.site.region != "" && p.site.region != p.region { // its site has moved, and it knows only the old region's caches
 		p.dismissed = true
 	}
-	takesWork := !ended && !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
+	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.SafeguardsTag) { // it entered under an earlier leader
+		p.dismissed, p.site.fault, p.site.faultUntil = true, api.TooOld("pilot "+p.name).Error(), r.now+orphanLeases*r.lease()
+	}
+	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {

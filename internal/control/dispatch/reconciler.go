@@ -69,12 +69,11 @@ type reconciler struct {
 
 	lastSweep, nextSweep, nextLent float64
 	graceUntil                     float64 // no lease runs out before this
-	storesFull, keepUntold         bool
+	storesFull                     bool
 	storesUp                       int
 	largestObject                  int64             // that two stores could hold if they were empty; 0 is unknown
 	oversized                      map[*attempt]bool // those whose outputs were larger when last heard of
 	storesHealing                  float64           // until when a pilot that regains the stores brings no news
-	pieces                         bool              // every member knows them
 	lastProgress                   float64           // when a job last committed or computed, or none was due to
 }
 
@@ -104,7 +103,7 @@ func (r *reconciler) lease() float64 { return r.settings.GetLeaseS() }
 
 func (r *reconciler) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
-		Policy: r.settings.GetPolicy(), Pieces: r.pieces, Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
+		Policy: r.settings.GetPolicy(), Pieces: true, Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
 		MaxRunning: int(r.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
 		Links: map[string]float64{}, Egress: map[string]float64{},
 	}
@@ -258,11 +257,6 @@ func (r *reconciler) sweep() {
 	stores, full := 0, 0
 	r.storesUp = 0
 	nodes := r.Nodes()
-	r.keepUntold = r.Known(queue.KeepUntold)
-	if r.Known(queue.Pieces) && !r.pieces {
-		r.pieces = true
-		r.redirect(r.dir)
-	}
 	for _, n := range nodes {
 		if n.GetNode().GetRole() == api.Role_ROLE_STORE {
 			stores++

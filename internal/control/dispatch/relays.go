@@ -128,7 +128,7 @@ func (s *Service) vet(report *api.Report) {
 	if claimed := report.GetStored(); claimed != nil {
 		if err := s.cfg.Node.Keys.CheckStored(claimed, api.AttemptObject(report.GetId())); err == nil {
 			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
-			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 && s.cfg.Known(queue.Safeguards) {
+			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 {
 				stored.ListBytes = listed
 			}
 		} else if queue.Finished(report.GetOutcome()) {

@@ -16,7 +16,6 @@ func TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses(t *testing.T) 
 	}
 	unknown, same := script("echo ${job}"), script("echo {job}")
 	p := g.pilot("p")
-	p.tags = api.BuildTags()
 	if b := p.take(); b.GetId().GetTask() != same {
 		t.Fatalf("task %d was bound", b.GetId().GetTask())
 	} else {
@@ -32,5 +31,16 @@ func TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses(t *testing.T) 
 	release(true)
 	if b := p.take(); b.GetId().GetTask() != unknown || !slices.Contains(b.GetNeeds().GetTags(), api.PacksTag) {
 		t.Errorf("after its release the pilot got %v", b)
+	}
+}
+
+func TestAPilotFromBeforeRelease06IsDismissedAndNamed(t *testing.T) {
+	g := start(t, nil)
+	task, p := g.submit(1), g.pilot("old")
+	p.tags = []string{api.EntriesTag, api.PacksTag}
+	p.until("it is dismissed", &api.SyncRequest{}, (*api.SyncResponse).GetDismissed)
+	state, err := g.Live(t.Context())
+	if err != nil || !g.job(task).Waiting || !strings.Contains(state.GetSites()[0].GetProblem(), "pilot old is of a release before 0.6.0") {
+		t.Errorf("the job is %s, and the sites are %v: %v", g.job(task).State, state.GetSites(), err)
 	}
 }

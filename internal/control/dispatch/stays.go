@@ -21,7 +21,5 @@ func (r *reconciler) logStays(p *pilot) {
 }
 
 func (r *reconciler) logStay(p *pilot, id *api.AttemptID, wall, saved float64) {
-	if r.Known(queue.Safeguards) {
-		r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall, SavedS: saved}}, nil)
-	}
+	r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall, SavedS: saved}}, nil)
 }

@@ -31,7 +31,7 @@ func (r *reconciler) hearTrim(a *attempt, h *api.Held) {
 // logTrim reports whether u gives up steps that a still had.
 func (r *reconciler) logTrim(a *attempt, u *api.Usage) bool {
 	end, was := u.GetEndStep(), a.end
-	if end <= a.id.Piece || end >= was || !r.pieces {
+	if end <= a.id.Piece || end >= was {
 		return false
 	}
 	a.end = end

@@ -161,9 +161,6 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
 			u.Resume = a.GetRegion()
 		}
-		if a.GetUsage().GetNewSaveFormat() && !slices.Contains(u.Needs.Tags, api.SafeguardsTag) { // an older pilot would start from nothing
-			u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.SafeguardsTag)
-		}
 		if !j.Saves && !queue.CostsTry(a.GetOutcome()) {
 			u.Lost = append(u.Lost, max(usage(a.GetUsage()).Computed, 0))
 		}

@@ -30,18 +30,6 @@ func TestAJobThatWentOnUnsavedCountsAsOneThatCannotSave(t *testing.T) {
 	}
 }
 
-func TestASaveThatOldPilotsCannotReadKeepsItsJobOffThem(t *testing.T) {
-	for _, newFormat := range []bool{false, true} {
-		info := &queue.Info{Spec: &api.TaskSpec{Program: &api.Program{Checkpoint: "state"}}}
-		earlier := &queue.Run{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: 1}, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 1, NewSaveFormat: newFormat}}}
-		j := queue.NewJob(info, &queue.Plan{}, &queue.History{Runs: []*queue.Run{earlier}})
-		j.Task = &queue.View{Info: info}
-		if tags := unit(1, j.Piece(0, 1)).Needs.Tags; slices.Contains(tags, api.SafeguardsTag) != newFormat {
-			t.Errorf("with the new format %t it needs %q", newFormat, tags)
-		}
-	}
-}
-
 func TestAJobIsMovedForItsLargeSavesOnlyOnce(t *testing.T) {
 	large := checkpoint.ErrTooLarge.Error()
 	for _, c := range []struct {

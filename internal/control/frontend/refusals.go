@@ -52,7 +52,7 @@ func (svc *Server) keepRefusals(next connect.UnaryFunc) connect.UnaryFunc {
 			return nil, err
 		}
 		resp, err := next(ctx, req)
-		if refused, ok := errors.AsType[*connect.Error](err); ok && final(refused.Code()) && svc.Known(queue.Safeguards) {
+		if refused, ok := errors.AsType[*connect.Error](err); ok && final(refused.Code()) {
 			refusal := &queue.Refusal{User: user, Request: digest[:], Code: uint32(refused.Code()), Message: fmt.Sprintf("%.1000s", refused.Message())}
 			if _, err := svc.Propose(ctx, &queue.Command{Kind: &queue.Command_Refusal{Refusal: refusal}}); err != nil {
 				return nil, svc.wire(err)

@@ -33,9 +33,6 @@ func (svc *Server) CheckUpload(u *api.Upload) error {
 }
 
 func (svc *Server) Abandon(ctx context.Context, keep *queue.Keep) error {
-	if !svc.Known(queue.Abandoning) {
-		return ErrUpgrading
-	}
 	_, err := svc.Propose(ctx, &queue.Command{Kind: &queue.Command_Abandon{Abandon: keep}})
 	return err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -23,50 +22,12 @@ type copies struct {
 	auditor   *auditor
 	directory func() *api.Directory
 	spare     spareTicket
-
-	mu   sync.Mutex // one audit at a time
-	last *audit
 }
 
 func (c *copies) poll(ctx context.Context, r reading) storePoll {
 	ctx, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
 	return c.auditor.inspect(ctx, c.directory().Servers(api.Role_ROLE_STORE, ""), r)
-}
-
-// Check implements api.CopiesHandler.
-func (c *copies) Check(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
-	if err := checkRequest(ctx, req); err != nil {
-		return nil, err
-	}
-	if s := c.auditor.log.Status(); s.Waiting != "" || s.Leader == "" { // its log may lack outputs
-		return nil, connect.NewError(connect.CodeUnavailable, errors.New("it has not caught up with a leader"))
-	}
-	r, done := c.spare.lend(req)
-	problems, err := r.await(ctx, func(r reading) ([]problem, error) {
-		found := evidence{stores: c.poll(ctx, r)}
-		if found.stores.surveyed() {
-			c.mu.Lock()
-			defer c.mu.Unlock()
-			next, _, err := c.auditor.round(ctx, found.stores, c.last, false)
-			if err == nil {
-				found.audit, c.last = next, next
-			} else if !errors.Is(err, errStoresChanged) {
-				return nil, connect.NewError(connect.CodeUnavailable, err)
-			}
-		}
-		problems := found.copyProblems()
-		for _, store := range found.stores.stores {
-			if answer, up := found.stores.answers[store.GetName()]; up {
-				problems = append(problems, reported(store, answer.Status())...)
-			} else {
-				problems = append(problems, storeDown(store, nil))
-			}
-		}
-		return problems, nil
-	})
-	done(problems)
-	return withProblems(new(api.GridState), problems), err
 }
 
 // mayRemove returns an error unless every object is known to have two copies on stores that answer and stay.

@@ -42,8 +42,6 @@ func TestAStoreIsRemovedOnlyOnEvidenceFromThoseThatStay(t *testing.T) {
 		"down, and repaired": {repaired, ""},
 		"down, with singles": {func(p storePoll) { repaired(p); p.answers["b"].Standing.Status.SingleCopies = 1 }, "one copy"},
 		"unread":             {func(p storePoll) { p.answers["b"].Standing.Read = false }, "still reading"},
-		"old store stays":    {func(p storePoll) { p.answers["b"].Standing.Verifies = false }, "older release"},
-		"old store leaves":   {func(p storePoll) { p.answers["a"].Standing.Verifies = false }, ""},
 		"unreadable last":    {func(p storePoll) { p.answers["a"].Standing.Lost = 1 }, "last copies"},
 	} {
 		p := soundPoll()

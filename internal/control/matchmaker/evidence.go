@@ -107,7 +107,7 @@ func (o *overview) standing(ctx context.Context, member *api.Node, req *api.Stan
 	return api.NewQuorumClient(client, "https://"+member.Address).Standing(ctx, req)
 }
 
-// storesReachedBy is 0 for a member that does not answer, and untold for one of an older release.
+// storesReachedBy is 0 for a member that does not answer.
 func (o *overview) storesReachedBy(ctx context.Context, member *api.Node) uint32 {
 	return o.reachedBy(ctx, member, &api.StandingRequest{CountStores: true})
 }
@@ -125,7 +125,7 @@ func (o *overview) reachedBy(ctx context.Context, member *api.Node, req *api.Sta
 	if err != nil {
 		return 0
 	}
-	return *cmp.Or(standing.StoresReached, standing.OriginsReached, new(uint32(untold)))
+	return max(standing.GetStoresReached(), standing.GetOriginsReached())
 }
 
 // whyNoVote returns "" if the process now at a matchmaker's address votes.

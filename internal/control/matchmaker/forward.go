@@ -38,7 +38,7 @@ func newForwarder(n *node.Node, log *replica.Replica, members *registry.Machine)
 }
 
 func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return refuseOld(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
 		leader, self, current, err := f.log.WatchLeader(ctx)
 		cancel()
@@ -58,7 +58,7 @@ func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
 			defer context.AfterFunc(current, cancel)()
 			f.forward(w, r.WithContext(ctx), leader)
 		}
-	})
+	}))
 }
 
 func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leader string) {

@@ -90,8 +90,6 @@ func Run(ctx context.Context, n *node.Node) error {
 	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
-	path, h = api.NewCopiesHandler(kept, connect.WithReadMaxBytes(1<<10))
-	n.Handle(path, h, auth.Control, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known})
 	dispatcher.Mount(handle)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
@@ -131,14 +129,14 @@ func Run(ctx context.Context, n *node.Node) error {
 					func(ctx context.Context) {
 						auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() })
 					},
-					func(ctx context.Context) { archive.Lead(ctx, known) },
+					archive.Lead,
 					spaceCollections,
-					func(ctx context.Context) { rewindTime(ctx, log, known) },
+					func(ctx context.Context) { rewindTime(ctx, log) },
 					disk.lead,
 					stores.lead,
 					origins.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
-					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },
+					func(ctx context.Context) { trimTombstones(ctx, n, log) },
 					dispatcher.Lead,
 				)
 				if err != nil {

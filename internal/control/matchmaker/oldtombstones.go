@@ -8,22 +8,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/node"
 )
 
 // trimTombstones leaves one tombstone for each removed task, however many attempts it had, until ctx ends.
-func trimTombstones(ctx context.Context, n *node.Node, log *replica.Replica, known func() bool) {
+func trimTombstones(ctx context.Context, n *node.Node, log *replica.Replica) {
 	const leases, perCommand = 10, 4096
 	for {
 		select {
-		case <-time.After(max(leases*n.Directory().Lease(), registry.Silence(n.Directory()))): // by then every member has said what it knows
+		case <-time.After(leases * n.Directory().Lease()):
 		case <-ctx.Done():
 			return
-		}
-		if !known() {
-			continue
 		}
 		var covered []uint64
 		err := log.View(func(r pebble.Reader) (err error) {

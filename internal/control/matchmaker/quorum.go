@@ -48,7 +48,7 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 		claims, _ := n.Keys.Verify(auth.Control, auth.Bearer(r))
 		group := api.HistoryOf(r.Header).GetNewest().GetGroup() // 0 for an empty folder
 		if claims.GetRole() == api.Role_ROLE_MATCHMAKER && q.log.Status().Leader == "" && (group == 0 || group == q.log.Mark().Group) {
-			local.ServeHTTP(w, r)
+			refuseOld(local).ServeHTTP(w, r)
 		} else {
 			logged.ServeHTTP(w, r)
 		}

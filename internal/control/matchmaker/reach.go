@@ -2,7 +2,6 @@ package matchmaker
 
 import (
 	"context"
-	"math"
 	"net/http"
 	"slices"
 	"sync"
@@ -11,9 +10,6 @@ import (
 
 	"example.org/tess/api"
 )
-
-// untold is the count of a member that cannot say. It falls short of no other, and is no reason to give it the lead.
-const untold = math.MaxUint32
 
 // A probe calls the servers of one role.
 type probe struct {
@@ -104,7 +100,7 @@ func (r reach) yield(ctx context.Context, d *api.Directory) {
 	counts, own := r.survey(ctx, members)
 	var avoid []string
 	for i, m := range members {
-		if counts[i] <= own || counts[i] == untold || m.GetDraining() {
+		if counts[i] <= own || m.GetDraining() {
 			avoid = append(avoid, m.GetName())
 		}
 	}

@@ -24,7 +24,6 @@ func TestALeaderYieldsOnlyToOneThatReachesStoresThatItNeeds(t *testing.T) {
 		"cut off from two":    {map[string]uint32{"a": 1, "b": 3, "c": 3}, time.Hour, []string{"a"}},
 		"cut off from one":    {map[string]uint32{"a": 2, "b": 3, "c": 3}, time.Hour, nil},
 		"cut off for a while": {map[string]uint32{"a": 0, "b": 3, "c": 3}, 50 * time.Second, nil},
-		"the others are old":  {map[string]uint32{"a": 1, "b": untold, "c": untold}, time.Hour, nil},
 		"the stores are down": {map[string]uint32{"a": 1, "b": 1, "c": 1}, time.Hour, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -78,7 +77,6 @@ func TestALeaderYieldsToOneThatReachesMoreOriginsAndCouldKeepTheLead(t *testing.
 		"one other is unfit": {map[string]uint32{"a": 2, "b": 3, "c": 3}, []string{"c"}, []string{"a", "c"}},
 		"both are unfit":     {map[string]uint32{"a": 0, "b": 3, "c": 3}, []string{"b", "c"}, nil},
 		"an origin is down":  {map[string]uint32{"a": 2, "b": 2, "c": 2}, nil, nil},
-		"the others are old": {map[string]uint32{"a": 0, "b": untold, "c": untold}, nil, nil},
 		"it reaches all":     {map[string]uint32{"a": 3, "b": 0, "c": 4}, nil, nil},
 	} {
 		synctest.Test(t, func(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 )
 
 // rewindTime takes the log's time back when clocks that were ahead have been put right, or dates would stand still until then.
-func rewindTime(ctx context.Context, log *replica.Replica, known func(uint32) bool) {
-	// A sweep in which no time passes, of a kind at which release 0.5 stops.
+func rewindTime(ctx context.Context, log *replica.Replica) {
+	// A sweep in which no time passes.
 	cmd, _ := queue.Encode(&queue.Command{Kind: &queue.Command_Sweep{Sweep: &queue.Sweep{TimesHolds: true}}}) // it holds no text, so it encodes
 	for {
 		select {
@@ -18,7 +18,7 @@ func rewindTime(ctx context.Context, log *replica.Replica, known func(uint32) bo
 		case <-ctx.Done():
 			return
 		}
-		if log.Ahead() && known(queue.Safeguards) {
+		if log.Ahead() {
 			_ = log.Rewind(ctx, queue.Tag, cmd) // the next turn tries again
 		}
 	}

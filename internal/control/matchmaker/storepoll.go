@@ -68,15 +68,9 @@ func (p storePoll) uncounted() (problems []problem) {
 
 // unread names the stores that have yet to read what a check or a drain needs of them.
 func (p storePoll) unread() (problems []problem) {
-	drain := slices.ContainsFunc(p.answering().stores, (*api.Node).GetDraining)
 	for _, store := range p.answering().stores {
-		name := "store " + store.GetName()
-		s := p.answers[store.GetName()].Standing
-		switch verifies := s != nil && s.Verifies; {
-		case verifies && p.reading.ticket != "" && !s.Read:
-			problems = append(problems, problem{check: checkSingleCopy, counting: true, reading: true, text: name + " is still reading its copies"})
-		case !verifies && (p.reading.deep || drain && !store.GetDraining()):
-			problems = append(problems, problem{check: checkSingleCopy, text: name + " is of an older release, which cannot verify its copies: upgrade it"})
+		if s := p.answers[store.GetName()].Standing; p.reading.ticket != "" && (s == nil || !s.Read) {
+			problems = append(problems, problem{check: checkSingleCopy, counting: true, reading: true, text: "store " + store.GetName() + " is still reading its copies"})
 		}
 	}
 	return problems

@@ -68,7 +68,6 @@ func (s *step) divide(h *History, steps uint32, live bool) {
 	counts.Losses, counts.LostPilots, counts.SavedS = h.GetLosses(), h.GetLostPilots(), h.GetSavedS()
 	h.Pieces = []*PieceState{{Live: live, Counts: counts}, {First: steps, Counts: &History{}}}
 	h.absorb(counts)
-	s.counters.Version = max(s.counters.Version, formatPast04)
 }
 
 // split makes a piece start at a step, and returns its index.

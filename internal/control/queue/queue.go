@@ -7,7 +7,6 @@ package queue
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,11 +21,10 @@ import (
 const Tag = 'q'
 
 const (
-	version = 1
-	// formatPast04 is that of the records once a command has been applied that release 0.4 would not have. That release refuses them.
-	formatPast04 = 2
-	formatPast05 = 3 // likewise for release 0.5
-	formatPast06 = 4 // and 0.6
+	version = 1 // of the first records, and of most commands before release 0.7
+	// formatPast05 is the least that this build writes. Releases 0.4 and 0.5 stop at such a command, and refuse such records.
+	formatPast05 = 3
+	formatPast06 = 4 // likewise for release 0.6
 )
 
 // A Queue is the machine.
@@ -59,20 +57,13 @@ type Result struct {
 
 // Encode marshals a command for the log.
 func Encode(c *Command) ([]byte, error) {
-	c.Version = version
-	if format := c.format(); format >= formatPast05 {
-		c.Version = format
-	}
+	c.Version = c.format()
 	return proto.Marshal(c)
 }
 
 // EncodeBatch marshals the dispatcher's command. Applying it gives a Result with a verdict for each operation.
-func EncodeBatch(ops []*Op, s *api.Settings, keepUntold bool) ([]byte, error) {
-	b := &Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes(), KeepUntold: keepUntold}
-	if slices.ContainsFunc(ops, func(op *Op) bool { return op.GetTrim() != nil || op.GetBind().GetAttempt().GetEndStep() > 0 }) {
-		return Encode(&Command{Kind: &Command_PieceBatch{b}})
-	}
-	return Encode(&Command{Kind: &Command_Batch{b}})
+func EncodeBatch(ops []*Op, s *api.Settings) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes(), KeepUntold: true}}})
 }
 
 // step is the application of one command.

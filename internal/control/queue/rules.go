@@ -12,6 +12,7 @@ import (
 
 // Release 0.4 pasted values into a shell's script as code, and later ones fill them in as text. Neither it nor 0.5 recorded
 // which of them accepted a task, so the grid holds one of theirs for which that matters until its owner has chosen.
+// Since release 0.6 such a task has a build's tag.
 
 // unknownRules takes the place of a person's name in such a hold, since only a person may end it.
 const unknownRules = "the grid: it was submitted before the upgrade, and release 0.4 would fill its script's placeholders differently. " +
@@ -27,9 +28,10 @@ func (p *Progress) HeldForRules() bool { return p.GetHold() == HeldBy+unknownRul
 
 // RulesMatter reports whether the job's task may be one of release 0.4, under which it would run another command.
 func (j *Job) RulesMatter() bool {
-	spec := j.Task.Info.GetSpec()
-	if slices.ContainsFunc(spec.GetNeeds().GetTags(), api.IsBuildTag) || len(spec.GetAfter())+len(spec.GetInputTasks()) > 0 || j.Task.Info.NeedsChains() {
-		return false
+	info, spec := j.Task.Info, j.Task.Info.GetSpec()
+	chained := len(spec.GetAfter())+len(spec.GetInputTasks())+len(info.GetAwaits()) > 0
+	if slices.ContainsFunc(spec.GetNeeds().GetTags(), api.IsBuildTag) || chained || info.GetMaySkip()+info.GetRerunsCancelled() > 0 || spec.GetHardTime() {
+		return false // it has what only a later release gives
 	}
 	words, merge := slices.Concat(spec.GetProgram().GetCommand(), j.Plan.GetArgs()), spec.GetProgram().GetMerge()
 	if !cmdline.ScriptMayTakeValues(words) && !cmdline.ScriptMayTakeValues(merge) {

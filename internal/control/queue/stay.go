@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -57,8 +56,4 @@ func (s *step) creditSaved(t *task, h *History, i int, saved float64) {
 	s.Put(jobsKey(t.ID).U32(a.GetId().GetJob()), h)
 	useful := float64(min(wallSeconds(a), saved-before) * float64(max(run.GetResources().GetCores(), 1)))
 	s.book(t, a, &Account{UsefulS: useful, LostS: -useful})
-}
-
-func (c *Command) hasStay() bool {
-	return slices.ContainsFunc(cmp.Or(c.GetBatch(), c.GetPieceBatch()).GetOps(), func(op *Op) bool { return op.GetStay() != nil })
 }

@@ -124,26 +124,16 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 	}
 }
 
-func TestWhatRelease04WouldMisreadChangesTheFormat(t *testing.T) {
-	chained := newInfo("ada", 1)
-	chained.Awaits = []uint64{1}
-	for name, c := range map[string]*Command{
-		"a chain":    submitCommand(&Submit{Info: chained, Seal: &Seal{}}),
-		"old usage":  {Kind: &Command_ArchiveUsage{&ArchiveUsage{Number: 1, Last: []byte{0}, Archive: &UsageArchive{Stored: &api.Stored{Object: "usage/a/"}}}}},
-		"old visits": {Kind: &Command_ArchiveVisits{&ArchiveVisits{}}},
-	} {
-		m := newMember(t)
-		format := func() uint32 {
-			var counters Counters
-			_, err := record.Get(m.db, countersKey(), &counters)
-			m.check(err)
-			return counters.GetVersion()
-		}
-		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
-		before := format()
-		if m.check(m.do(c).Err); before != version || format() != formatPast04 {
-			t.Errorf("%s took the format from %d to %d", name, before, format())
-		}
+func TestReleasesBefore06StopAtEveryCommandAndRefuseTheRecords(t *testing.T) {
+	m := newMember(t)
+	c, logged, counters := submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}), &Command{}, &Counters{}
+	cmd, err := Encode(c)
+	m.check(err)
+	m.check(proto.Unmarshal(cmd, logged))
+	m.check(m.do(c).Err)
+	_, err = record.Get(m.db, countersKey(), counters)
+	if m.check(err); logged.GetVersion() != formatPast05 || counters.GetVersion() != formatPast05 {
+		t.Errorf("the command has format %d, and the records %d", logged.GetVersion(), counters.GetVersion())
 	}
 }
 

@@ -5,11 +5,9 @@ import (
 	"context"
 	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
@@ -60,19 +58,13 @@ func (s *Service) linkedName(ctx context.Context, claimed *api.Person) (string, 
 	return claimed.GetName(), err
 }
 
-// orderLink makes a link the newest of its account. An older matchmaker would take such a record for another account's,
-// so until none is left a link has no order, and is refused if it would need one.
+// orderLink makes a link the newest of its account.
 func (s *Service) orderLink(ctx context.Context, link *api.Person) error {
 	names, err := s.accountNames(ctx, link)
-	link.LinkOrder, link.Unused, link.Undone = 0, false, false
-	if s.Known(queue.Safeguards) {
-		for _, p := range names {
-			link.LinkOrder = max(link.LinkOrder, p.GetLinkOrder())
-		}
-		link.LinkOrder++
-		link.Unused = !slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() == link.GetName() && !p.GetUnused() })
-	} else if slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() != link.GetName() }) {
-		return connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
+	link.LinkOrder, link.Undone = 1, false
+	for _, p := range names {
+		link.LinkOrder = max(link.LinkOrder, p.GetLinkOrder()+1)
 	}
+	link.Unused = !slices.ContainsFunc(names, func(p *api.Person) bool { return p.GetName() == link.GetName() && !p.GetUnused() })
 	return err
 }

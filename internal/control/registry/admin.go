@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 )
@@ -42,9 +41,6 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if req.OnlyUser != "" && !s.keepsCredentials() {
-		return nil, connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
-	}
 	resp, err := state.Issue(req)
 	if err == nil {
 		err = s.date(state, resp)
@@ -58,7 +54,7 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 		}
 	}
 	claims, err := auth.Peek(resp.Token)
-	if err == nil && s.keepsCredentials() {
+	if err == nil {
 		issued := &api.IssuedToken{Claims: claims, IssuedBy: auth.Caller(ctx).GetName(), KeyId: auth.KeyID(resp.Token)}
 		err = s.logCredential(ctx, &Credential{Token: issued})
 	}
@@ -67,7 +63,6 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 
 // DrainSite implements api.AdminHandler.
 func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*api.DrainSiteResponse, error) {
-	known := s.Known(queue.Pieces) // an older leader would give the site work again
 	_, err := s.change(ctx, func(s *State) error {
 		d := s.Directory
 		switch {
@@ -75,8 +70,6 @@ func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*ap
 			d.DrainingSites = slices.DeleteFunc(d.DrainingSites, func(name string) bool { return name == req.Name })
 		case d.Site(req.Name) == nil:
 			return fmt.Errorf("there is no site %q: see `tess grid`", req.Name)
-		case !req.Resume && !known:
-			return errUpgrading
 		case !req.Resume:
 			d.DrainingSites = with(d.DrainingSites, req.Name)
 		}

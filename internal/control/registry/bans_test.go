@@ -65,7 +65,7 @@ func TestABanReachesAdminsButLeavesOne(t *testing.T) {
 func TestASessionCarriesTheEndOfItsSitesToken(t *testing.T) {
 	g := nodetest.New(t, nil)
 	site := issue(t, g, &api.IssueTokenRequest{Role: api.Role_ROLE_SITE, Name: g.Directory().GetLayout().GetSites()[0].GetName(), LifetimeS: 3600})
-	resp, err := g.Registry.Enter(auth.WithCaller(t.Context(), site), &api.EnterRequest{Pilot: "p"})
+	resp, err := g.Registry.Enter(auth.WithCaller(t.Context(), site), &api.EnterRequest{Pilot: "p", AllCaches: true})
 	if session, _ := auth.Peek(resp.GetSession()); err != nil || session.GetEndsMs() != site.GetExpiresMs() {
 		t.Errorf("got %v, %v", session, err)
 	}

@@ -27,10 +27,7 @@ type Credentials struct{}
 func tokenKeys() record.Key  { return record.Key{CredentialsTag, 't'} } // + name + id: IssuedToken
 func personKeys() record.Key { return record.Key{CredentialsTag, 'p'} } // + name: Person
 
-var (
-	errNameTaken = errors.New("another account has the name")
-	errUpgrading = errors.New("this must wait until every matchmaker has been upgraded")
-)
+var errNameTaken = errors.New("another account has the name")
 
 // Restore implements replica.Machine.
 func (Credentials) Restore(pebble.Reader) error { return nil }
@@ -57,9 +54,6 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 	tx.Put(personKeys().Text(p.GetName()), p)
 	return nil, tx.Err()
 }
-
-// keepsCredentials is false while an older matchmaker, which has no such machine, is a member.
-func (s *Service) keepsCredentials() bool { return s.Known(queue.Pieces) }
 
 func (s *Service) logCredential(ctx context.Context, c *Credential) error {
 	cmd, err := proto.Marshal(c)
@@ -151,8 +145,6 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 		err = errors.New("this grid has no login provider")
 	case req.Subject == "":
 		err = errors.New("the subject is missing")
-	case !s.keepsCredentials():
-		err = errUpgrading
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
@@ -204,8 +196,6 @@ func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) erro
 		return s.logCredential(ctx, &Credential{Link: holder})
 	case tied || used && !shown:
 		return errNameTaken
-	case !s.keepsCredentials():
-		return nil
 	}
 	return s.logCredential(ctx, &Credential{Claim: p})
 }

@@ -53,21 +53,6 @@ func TestALateCopyOfAnAdminsRequestUndoesNothing(t *testing.T) {
 	}
 }
 
-func TestASiteIsNotDrainedWhileAnOldMatchmakerMayLead(t *testing.T) {
-	g := nodetest.New(t, nil)
-	old := &api.Claims{Role: api.Role_ROLE_MATCHMAKER, Name: "old", Id: "old"}
-	must(t, g.Registry.Log(t.Context(), func(s *registry.State) {
-		must(t, s.Admit(old, &api.JoinRequest{Role: old.Role, Address: "127.0.0.1:1"}))
-	}))
-	if _, err := g.Registry.DrainSite(t.Context(), &api.DrainSiteRequest{Name: "s0"}); err == nil {
-		t.Error("the drain was accepted")
-	}
-	_, err := g.Registry.SetNodeState(t.Context(), removal("old"))
-	must(t, err)
-	_, err = g.Registry.DrainSite(t.Context(), &api.DrainSiteRequest{Name: "s0"})
-	must(t, err)
-}
-
 func TestANewTokenEvictsNoRunningMatchmaker(t *testing.T) {
 	g := nodetest.New(t, nil)
 	member := &api.Claims{Role: api.Role_ROLE_MATCHMAKER, Name: "only", Id: "first"} // as the test's log calls itself

@@ -202,7 +202,7 @@ func TestRevokingASiteEndsItsSessions(t *testing.T) {
 	}
 	web := dial.WithToken(relay.Dialer.Matchmakers(func() []string { return []string{"127.0.0.1:1", inv.Matchmakers[0]} }), func() string { return inv.Token })
 	defer web.CloseIdleConnections()
-	entered, err := api.NewGridClient(web, dial.MatchmakerURL).Enter(t.Context(), &api.EnterRequest{Pilot: "p"})
+	entered, err := api.NewGridClient(web, dial.MatchmakerURL).Enter(t.Context(), &api.EnterRequest{Pilot: "p", AllCaches: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -202,6 +202,9 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 	if site == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("site %s is not part of the grid", caller.Site))
 	}
+	if !req.AllCaches {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, api.TooOld("this pilot"))
+	}
 	if err := checkName(req.Pilot); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pilot: %w", err))
 	}
@@ -212,10 +215,7 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
 		OnlyUser: caller.OnlyUser, Id: caller.Id, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
 	})
-	d := state.Directory.ForRegion(site.Region)
-	if req.AllCaches {
-		d = state.Directory.ForPilots(site.Region)
-	}
+	d := state.Directory.ForPilots(site.Region)
 	if req.AllRelays {
 		d.Nodes = append(d.Nodes, slices.DeleteFunc(state.Directory.Servers(api.Role_ROLE_RELAY, ""), func(n *api.Node) bool { return n.Region == site.Region })...)
 	}

@@ -12,7 +12,7 @@ import (
 func TestPilotsWithNoRelayAreATrouble(t *testing.T) {
 	g := nodetest.New(t, nil)
 	troubles := func() []string {
-		_, err := g.Registry.Enter(auth.WithCaller(t.Context(), &api.Claims{Site: "s0"}), &api.EnterRequest{Pilot: "p"})
+		_, err := g.Registry.Enter(auth.WithCaller(t.Context(), &api.Claims{Site: "s0"}), &api.EnterRequest{Pilot: "p", AllCaches: true})
 		must(t, err)
 		return g.Registry.Troubles()
 	}

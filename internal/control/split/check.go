@@ -70,10 +70,16 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		}
 	}
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
-	need(api.EntriesTag, spec.GetProgram().GetEntries() != "" || spec.GetProgram().GetStayUp())
-	need(api.PacksTag, misreadBy04(spec))
-	need(api.SafeguardsTag, misreadBy05(spec))
+	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
 	return frozen, err
+}
+
+func scriptTakesValues(spec *api.TaskSpec) bool {
+	p := spec.GetProgram()
+	return cmdline.ScriptMayTakeValues(p.GetCommand()) || cmdline.ScriptMayTakeValues(p.GetMerge()) ||
+		slices.ContainsFunc(spec.GetJobs(), func(j *api.JobSpec) bool {
+			return len(j.GetArgs()) > 0 && cmdline.ScriptMayTakeValues(slices.Concat(p.GetCommand(), j.GetArgs()))
+		})
 }
 
 func withDefaults(needs *api.Needs) *api.Needs {

@@ -58,7 +58,7 @@ const sweepEvery = time.Minute
 func (svc *Service) sweep(ctx context.Context, maxWait, elapsed time.Duration) error {
 	for ; ; elapsed = 0 {
 		sweep := &queue.Sweep{MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}
-		sweep.TimesHolds = len(svc.Queue.Awaiting()) > 0 && svc.Known(queue.Safeguards)
+		sweep.TimesHolds = len(svc.Queue.Awaiting()) > 0
 		if result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
 			return err
 		}

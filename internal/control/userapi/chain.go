@@ -62,7 +62,7 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 			warnings = append(warnings, doubtOutput(v, name)...)
 		}
 	}
-	t.info.Unplanned, t.info.StrictPlan, t.info.Sources = true, svc.Known(queue.Safeguards), spec.GetInputTasks()
+	t.info.Unplanned, t.info.StrictPlan, t.info.Sources = true, true, spec.GetInputTasks()
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return nil, err
 	}
@@ -160,7 +160,7 @@ func (t *draft) splitSources(sources []*results, emit func(*queue.Plan) error) e
 		return t.split(spec, outputSets(sources), emit)
 	}
 	set, err := gatherSet(sources)
-	if err = cmp.Or(err, makeRoomFor(spec, set.Env[api.InputsVariable])); err != nil {
+	if err = cmp.Or(err, checkInputList(spec, set.Env[api.InputsVariable])); err != nil {
 		return err
 	}
 	return t.split(spec, split.Inputs{Sets: []split.Set{set}}, emit)
@@ -168,9 +168,8 @@ func (t *draft) splitSources(sources []*results, emit func(*queue.Plan) error) e
 
 var readsVariable = regexp.MustCompile(`\$\{?` + api.InputsVariable + `\b`)
 
-// makeRoomFor sends a job whose list of inputs is too long for a variable to pilots that put it in a file.
-// So it does with any job that is seen to ask for that file.
-func makeRoomFor(spec *api.TaskSpec, list string) error {
+// checkInputList refuses a list of inputs that is too long for the way in which the job reads it.
+func checkInputList(spec *api.TaskSpec, list string) error {
 	const longestList = 4 << 20
 	command := strings.Join(spec.GetProgram().GetCommand(), " ")
 	long, readsFile := len(list) > api.LongestVariable, strings.Contains(command, api.InputsFileVariable)
@@ -180,8 +179,6 @@ func makeRoomFor(spec *api.TaskSpec, list string) error {
 			units.Size(len(list)).Human(), units.Size(longestList).Human())
 	case long && !readsFile && readsVariable.MatchString(command):
 		return invalid("the list of the inputs is too long for $%s: read it from the file $%s", api.InputsVariable, api.InputsFileVariable)
-	case (long || readsFile) && !slices.Contains(spec.GetNeeds().GetTags(), api.SafeguardsTag):
-		spec.Needs.Tags = append(spec.Needs.Tags, api.SafeguardsTag)
 	}
 	return nil
 }

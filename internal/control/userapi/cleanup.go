@@ -18,9 +18,7 @@ func (svc *Service) cleanUp(ctx context.Context) {
 			return
 		}
 		svc.front.Note(ctx, "free the uploads that no dataset holds", svc.abandonStrays(ctx))
-		if svc.Known(queue.Chains) {
-			svc.front.Note(ctx, "drop the entries of removed files", svc.forgetUnnamed(ctx))
-		}
+		svc.front.Note(ctx, "drop the entries of removed files", svc.forgetUnnamed(ctx))
 	}
 }
 

@@ -32,10 +32,10 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 		return nil, invalid("a key may have at most %d bytes", frontend.MaxKey)
 	}
 	caller := auth.Caller(ctx)
-	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
-	c.Lasting = action != queue.Control_ACTION_CANCEL && svc.Known(queue.Safeguards)
-	c.LeavesMark = action == queue.Control_ACTION_REMOVE && c.GetLasting()
-	c.SettlesRules = action == queue.Control_ACTION_RELEASE && c.GetLasting()
+	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: true}
+	c.Lasting = action != queue.Control_ACTION_CANCEL
+	c.LeavesMark = action == queue.Control_ACTION_REMOVE
+	c.SettlesRules = action == queue.Control_ACTION_RELEASE
 	if action == queue.Control_ACTION_REMOVE {
 		unlock, err := svc.outputs.lock(ctx, req.GetTask())
 		if err != nil {
@@ -59,14 +59,8 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			return nil, record.Refuse(record.ErrDenied, "task %d is another user's", v.ID)
 		}
 		for _, job := range req.GetJobs() {
-			at, state, err := chain.Find(job)
-			if state == "" {
+			if _, state, err := chain.Find(job); state == "" {
 				return nil, cmp.Or(err, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job))
-			}
-			if action == queue.Control_ACTION_HOLD && !c.GetLasting() {
-				if err := checkUnblocked(at, job); err != nil {
-					return nil, err
-				}
 			}
 		}
 		if action == queue.Control_ACTION_REMOVE {
@@ -89,13 +83,4 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
-}
-
-// checkUnblocked refuses a hold that matchmakers of release 0.5 would drop.
-func checkUnblocked(v *queue.View, job uint32) error {
-	j, err := v.Job(job)
-	if err == nil && j.Blocked {
-		return record.Refuse(record.ErrTooEarly, "job %d waits for others, and cannot be held alone until every matchmaker is upgraded: hold its whole task", job)
-	}
-	return err
 }

@@ -1,8 +1,10 @@
 package userapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"runtime/debug"
 	"testing"
 	"time"
 
@@ -21,13 +23,13 @@ func TestARetryThatCrossesAStartLeavesEachJobInOnePlace(t *testing.T) {
 	ctx, g, q := t.Context(), nodetest.New(t, nil), queue.New()
 	var planned func() // is called once, between the planning of a request and its logging
 	svc := New(Config{
-		Node: g.Matchmaker, Queue: q, Directory: g.Directory, Log: replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q}),
-		Known: func(addition uint32) bool {
-			if fn := planned; fn != nil && addition == queue.Chains {
+		Node: g.Matchmaker, Queue: q, Log: replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q}), Known: func(uint32) bool { return true },
+		Directory: func() *api.Directory {
+			if fn := planned; fn != nil && bytes.Contains(debug.Stack(), []byte("checkSites")) {
 				planned = nil
 				fn()
 			}
-			return true
+			return g.Directory()
 		},
 	})
 	check := func(err error) {
@@ -62,7 +64,7 @@ func TestARetryThatCrossesAStartLeavesEachJobInOnePlace(t *testing.T) {
 
 	crossed := false
 	planned = func() { crossed = true; _ = svc.logStart(context.WithoutCancel(ctx), task, start) } // it may be put off
-	_, err = svc.retry(ctx, &api.ControlRequest{Action: "retry", Task: task, Needs: &api.Needs{TimeS: 60}})
+	_, err = svc.retry(ctx, &api.ControlRequest{Action: "retry", Task: task, Needs: &api.Needs{TimeS: 60, Tags: []string{api.SitesTag([]string{"s0"})}}})
 	check(err)
 	chain(func(c queue.Chain) {
 		if old := c[0].Progress; !crossed || c[1].Info.GetUnplanned() && old.GetHeld()+old.GetWaiting()+old.GetBlocked() > 0 {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
@@ -94,9 +93,6 @@ func (t *draft) takeMergeFiles(task uint64) error {
 	}
 	spec := t.info.GetSpec()
 	spec.Bundle, t.info.FilesSince = source[len(source)-1].Info.GetSpec().GetBundle(), filesSince(source)
-	if isTree(spec.GetBundle()) && !slices.Contains(spec.GetNeeds().GetTags(), api.PacksTag) {
-		spec.Needs.Tags = append(spec.Needs.Tags, api.PacksTag)
-	}
 	return nil
 }
 

@@ -250,8 +250,8 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			return err
 		}
 		if status.GetState() != queue.Done {
-			t.info.Awaits, t.info.Unplanned, t.info.StrictPlan = t.info.GetSources(), true, svc.Known(queue.Safeguards)
-			t.info.BorrowsFiles = req.GetBundle() == nil && svc.Known(queue.Safeguards)
+			t.info.Awaits, t.info.Unplanned, t.info.StrictPlan = t.info.GetSources(), true, true
+			t.info.BorrowsFiles = req.GetBundle() == nil
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
 			_, err := split.Tree(source, req.GetFanIn()) // to refuse now what would fail the merge when it starts

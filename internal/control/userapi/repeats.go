@@ -66,9 +66,7 @@ func (svc *Service) noteIntent(t *draft, intent []byte) error {
 	if len(intent) > frontend.MaxKey {
 		return invalid("an intent may have at most %d bytes", frontend.MaxKey)
 	}
-	if len(intent) > 0 && svc.Known(queue.Safeguards) {
-		t.info.Intent = intent
-	}
+	t.info.Intent = intent
 	return nil
 }
 

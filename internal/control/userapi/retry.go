@@ -46,9 +46,8 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 			return err
 		}
 		p := &retryPlan{draft: t, req: req, named: named, asked: slices.Sorted(slices.Values(req.GetJobs()))}
-		p.keepsJobHolds = svc.Known(queue.Safeguards)
 		err = cmp.Or(svc.noteIntent(t, intent), p.plan(chain))
-		t.seal.KeepsJobHolds = p.keepsJobHolds && p.stayHeld > 0
+		t.seal.KeepsJobHolds = p.stayHeld > 0
 		if p.stayHeld > 0 {
 			warnings = []string{fmt.Sprintf("%s still held, until `tess release %d`", jobsAre(p.stayHeld), chain[0].ID)}
 		}
@@ -104,8 +103,6 @@ type retryPlan struct {
 	named    *queue.View
 	asked    []uint32
 	stayHeld uint32
-
-	keepsJobHolds bool // every member knows that field of a seal
 }
 
 func (p *retryPlan) plan(chain queue.Chain) error {
@@ -183,7 +180,7 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	case state != queue.Cancelled && p.amends() && (held || len(v.Progress.GetAwaits()) > 0):
 		p.info.RerunsCancelled++
 		p.info.TakesOver++
-		if held && (hold == "" || queue.ByHand(hold) || byHand && p.keepsJobHolds) { // what a person has held is theirs to release
+		if held && (hold == "" || queue.ByHand(hold) || byHand) { // what a person has held is theirs to release
 			(*queue.Bits)(&p.seal.Held).Add(job)
 			p.stayHeld++
 		}

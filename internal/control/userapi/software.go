@@ -38,9 +38,6 @@ func readers(ctx context.Context, private bool) []string {
 // FindPacks implements api.SoftwareHandler. Whoever may read a tree may read the whole of its packs.
 // So a pack is offered only to its owner, and only for a tree with no more readers than it already has.
 func (svc *Service) FindPacks(ctx context.Context, req *api.FindPacksRequest) (*api.FindPacksResponse, error) {
-	if !svc.Known(queue.Packs) {
-		return nil, frontend.ErrUpgrading
-	}
 	if len(req.GetSample()) > maxTreeSample {
 		return nil, invalid("a sample may have at most %d chunks", maxTreeSample)
 	}
@@ -80,10 +77,7 @@ func worthOffering(packs []*api.Stored, private bool) []*api.Stored {
 func (svc *Service) AddPack(ctx context.Context, req *api.AddPackRequest) (*api.AddPackResponse, error) {
 	u := req.GetPack()
 	members := u.GetManifest().GetMembers()
-	switch {
-	case !svc.Known(queue.Packs):
-		return nil, frontend.ErrUpgrading
-	case len(members) != 2 || members[0].GetName() != filetree.DataName || len(req.GetSample()) > maxPackSample:
+	if len(members) != 2 || members[0].GetName() != filetree.DataName || len(req.GetSample()) > maxPackSample {
 		return nil, invalid("a pack has the members %s and %s, and a sample of at most %d chunks", filetree.DataName, filetree.TableName, maxPackSample)
 	}
 	if err := svc.front.CheckUpload(u); err != nil {
@@ -118,10 +112,7 @@ func checkPacks(ctx context.Context, r pebble.Reader, u *api.Upload, inherited [
 // AddSoftware implements api.SoftwareHandler.
 func (svc *Service) AddSoftware(ctx context.Context, req *api.AddSoftwareRequest) (*api.SoftwareInfo, error) {
 	info, tree, caller := req.GetSoftware(), req.GetTree(), auth.Caller(ctx)
-	switch {
-	case !svc.Known(queue.Packs):
-		return nil, frontend.ErrUpgrading
-	case !isTree(tree) || len(req.GetKey()) > frontend.MaxKey:
+	if !isTree(tree) || len(req.GetKey()) > frontend.MaxKey {
 		return nil, invalid("software needs the upload of an index, and a key of at most %d bytes", frontend.MaxKey)
 	}
 	if err := cmp.Or(split.CheckSoftware(info), svc.front.CheckUpload(tree), svc.front.CheckDisk()); err != nil {
@@ -177,10 +168,7 @@ func (svc *Service) ListSoftware(ctx context.Context, req *api.ListSoftwareReque
 
 // RemoveSoftware implements api.SoftwareHandler.
 func (svc *Service) RemoveSoftware(ctx context.Context, req *api.RemoveSoftwareRequest) (*api.SoftwareInfo, error) {
-	switch {
-	case !svc.Known(queue.Packs):
-		return nil, frontend.ErrUpgrading
-	case len(req.GetKey()) > frontend.MaxKey || len(req.GetName()) > 2*frontend.MaxKey:
+	if len(req.GetKey()) > frontend.MaxKey || len(req.GetName()) > 2*frontend.MaxKey {
 		return nil, invalid("the key or the name is too long")
 	}
 	caller := auth.Caller(ctx)
@@ -199,14 +187,11 @@ func (svc *Service) resolveSoftware(ctx context.Context, r pebble.Reader, info *
 		len(spec.GetBundle().GetPacks())+len(spec.GetImage().GetPacks()) == 0 {
 		return nil
 	}
-	if !svc.Known(queue.Packs) {
-		return frontend.ErrUpgrading
-	}
 	inherited, err := inheritedPacks(r, info)
 	if err := cmp.Or(err, checkPacks(ctx, r, spec.GetBundle(), inherited), checkPacks(ctx, r, spec.GetImage(), inherited)); err != nil {
 		return err
 	}
-	tags := []string{api.PacksTag}
+	var tags []string
 	if spec.GetSoftware() != "" {
 		s, err := findSoftware(ctx, r, spec.GetSoftware())
 		if err != nil {

@@ -29,7 +29,7 @@ func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.
 		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
 	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
-		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: svc.Known(queue.Chains),
+		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: true,
 	}}})
 	if err != nil {
 		return nil, err
@@ -135,12 +135,6 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		}
 		if err := svc.hideMerge(r, t.info); err != nil {
 			return earlier, err
-		}
-		if !svc.Known(queue.Chains) {
-			if t.info.NeedsChains() {
-				return earlier, frontend.ErrUpgrading
-			}
-			t.inherited, t.info.SourceRemovals = nil, nil
 		}
 		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
 			room = svc.Queue.Room

@@ -59,9 +59,7 @@ func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
 	if err != nil {
 		return err
 	}
-	if info.HideLike(p); len(info.GetHiddenFrom()) > 0 && !svc.Known(queue.Safeguards) {
-		return frontend.ErrUpgrading
-	}
+	info.HideLike(p)
 	return nil
 }
 

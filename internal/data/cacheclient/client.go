@@ -92,8 +92,6 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 			return r.writeErr
 		case err == nil:
 			return nil
-		case entry.UncheckedEmpty() && errors.Is(err, content.ErrBadRequest): // a cache of release 0.5 cannot ask
-			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
 		case final(err):

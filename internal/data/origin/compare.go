@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/origin/archive"
@@ -233,9 +231,7 @@ func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, beg
 	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text()}
 	for moved, failures := time.Now(), 0; ; {
 		resp, err := t.copies.Compare(ctx, req)
-		if connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
-			return hashes, nil
-		} else if err != nil {
+		if err != nil {
 			failures++
 			if dial.Final(err) || time.Since(moved) > t.logPatience() || dial.Pause(ctx, failures, 250*time.Millisecond) != nil {
 				return nil, fmt.Errorf("compare the copies of %q: %w", file.GetPath(), err)

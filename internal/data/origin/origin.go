@@ -47,9 +47,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		return err
 	}
 	defer s.accessLog.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	hashing, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if s.trees, err = openTrees(ctx, n, cfg); err != nil {
+	if s.trees, err = openTrees(hashing, n, cfg); err != nil {
 		return err
 	}
 	s.sentBytes = promauto.With(n.Metrics).NewCounterVec(

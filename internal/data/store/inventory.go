@@ -39,7 +39,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		s.audited.Store(&audited)
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
-		Generation: s.generation(), OldGeneration: s.holdings()}
+		Generation: s.generation()}
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)
 	}

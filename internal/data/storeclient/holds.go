@@ -2,7 +2,6 @@ package storeclient
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -45,14 +44,12 @@ type Holding struct {
 	// Generation changes whenever the store may have lost objects without knowing which: at each
 	// start, since its disk may be old or empty, when it rebuilds its index, and when a restore lifts its tombstones.
 	Generation string `json:"run"`
-	// OldGeneration changes for each bad copy too. It is all that the first release gives or reads, which cannot Mend.
-	OldGeneration string `json:"generation"`
-	Has           []bool `json:"has"` // true too for an object that it knows is deleted
+	Has        []bool `json:"has"` // true too for an object that it knows is deleted
 	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.
 	Uploading []int `json:"uploading,omitempty"`
-	// Others is the Has of those stores that it was to ask, and that answered it. Release 0.5 gives none.
+	// Others is the Has of those stores that it was to ask, and that answered it.
 	Others map[string][]bool `json:"others,omitempty"`
-	// Standing answers an empty list. The first release gives none.
+	// Standing answers an empty list.
 	Standing *Standing `json:"standing,omitempty"`
 }
 
@@ -73,7 +70,7 @@ type Standing struct {
 	Draining []string    `json:"draining"`
 	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
 	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
-	// Verifies says that it reads its copies for a drain or a check, which release 0.5 does not. Read says that it has, for the ticket of Inspect.
+	// Verifies is always set, for leaders of release 0.6. Read says that it has read its copies for the ticket of Inspect.
 	Verifies bool `json:"verifies"`
 	Read     bool `json:"read"`
 	// Revived says that a restore has lifted tombstones since the last audit, so the log may name objects that were deleted.
@@ -128,7 +125,6 @@ func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, id
 				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, liveness.Patience(c.directory().Lease()))
 			var h Holding
 			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {
-				h.Generation = cmp.Or(h.Generation, h.OldGeneration)
 				mu.Lock()
 				defer mu.Unlock()
 				answers[h.Name] = h

@@ -46,7 +46,7 @@ func (u *upload) send(ctx context.Context, req liveness.Request, t *try) ([]byte
 		} else if broke(err) {
 			return nil, err
 		}
-		// The store is of an earlier release, or has no room for that.
+		// The store has no room for that.
 	}
 	body := &counted{ReadCloser: u.parcel.Open()}
 	req.Method, req.Body, req.Size = http.MethodPut, body, u.parcel.Size

@@ -52,7 +52,6 @@ func (k *Keyring) ReceiptUnder(holdings, store string, stored *api.Stored) strin
 }
 
 // ListBytes returns the size of an object's manifest by its first two receipts, which CheckStored must have passed.
-// Those of a store of 0.5.0 give none.
 func ListBytes(stored *api.Stored) (size int64) {
 	for _, receipt := range stored.GetReceipts()[:2] {
 		claims, _ := Peek(receipt)

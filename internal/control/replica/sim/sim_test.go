@@ -279,7 +279,7 @@ func TestEmptyDiskTakesItsSeatWhenHalfTheVotersRemain(t *testing.T) {
 
 func TestMemberWithMuchToApplyLetsAnotherLead(t *testing.T) {
 	stale := &queue.Op{Report: &api.Report{Reason: strings.Repeat("x", 1<<20)}}
-	data, err := queue.EncodeBatch([]*queue.Op{stale}, nil, true)
+	data, err := queue.EncodeBatch([]*queue.Op{stale}, nil)
 	must(err)
 	for seed := range uint64(6) {
 		w := newWorld(seed, 3, false)
