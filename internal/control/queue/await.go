@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 )
@@ -19,37 +21,25 @@ func (p *Progress) awaiting() uint32 {
 	return p.GetBlocked()
 }
 
-func (q *Queue) addWaiter(t *task) {
-	for _, id := range t.progress.GetAwaits() {
-		if q.waiters[id] == nil {
-			q.waiters[id] = map[uint64]bool{}
-		}
-		q.waiters[id][t.ID] = true
-	}
-}
-
-func (q *Queue) dropWaiter(t *task) {
-	for _, id := range t.progress.GetAwaits() {
-		delete(q.waiters[id], t.ID)
-		if len(q.waiters[id]) == 0 {
-			delete(q.waiters, id)
-		}
-	}
-}
-
 // Awaiting lists the tasks that await others.
 func (q *Queue) Awaiting() []uint64 {
 	q.mu.Lock()
-	defer q.mu.Unlock()
-	return q.awaitingTasks()
+	all := q.awaitingTasks()
+	q.mu.Unlock()
+	return inOrder(all)
 }
 
-func (q *Queue) awaitingTasks() []uint64 {
-	all := map[uint64]bool{}
+// awaitingTasks has each task once for each that it awaits.
+func (q *Queue) awaitingTasks() (all []uint64) {
 	for _, waiters := range q.waiters {
-		maps.Copy(all, waiters)
+		all = slices.AppendSeq(all, maps.Keys(waiters))
 	}
-	return slices.Sorted(maps.Keys(all))
+	return all
+}
+
+func inOrder(tasks []uint64) []uint64 {
+	slices.Sort(tasks)
+	return slices.Compact(tasks)
 }
 
 // RoomToStart is Room for an unplanned task that starts, or for a retry.
@@ -62,29 +52,34 @@ func (q *Queue) RoomToStart(user string, jobs uint32, s *api.Settings) (all, per
 	if err := q.checkRoom(info, all, perUser); !errors.Is(err, record.ErrFull) {
 		return all, perUser, err
 	}
-	for _, id := range q.awaitingTasks() {
-		t := q.open[id]
-		if all > 0 {
-			all += uint64(t.progress.awaiting())
-		}
-		if perUser > 0 && t.User == user {
-			perUser += uint64(t.progress.awaiting())
-		}
+	if all > 0 {
+		all += q.awaiting
+	}
+	if perUser > 0 {
+		perUser += q.user(user).awaiting
 	}
 	return all, perUser, q.checkRoom(info, all, perUser)
 }
 
+// mostFollowers bounds those of a task that are told at once that they may be held. Callers who wait for the others
+// learn it when their polls end, within a minute.
+const mostFollowers = 1000
+
 // announce tells that a task may have settled or be able to start, and with it those that follow it.
 func (s *step) announce(t *task) {
-	news := &s.feed.news
-	if t.progress.awaiting() > 0 {
+	news, p := &s.feed.news, t.progress
+	settled, seen := []uint64{t.ID, p.GetRetryOf()}, map[uint64]bool{}
+	if p.awaiting() > 0 {
 		news.Starts = append(news.Starts, t.ID)
+	} else if p.unended() == 0 {
+		for _, id := range settled {
+			news.Starts = slices.AppendSeq(news.Starts, maps.Keys(s.waiters[id]))
+		}
 	}
-	settled, seen := []uint64{t.ID, t.progress.GetRetryOf()}, map[uint64]bool{}
 	for i := 0; i < len(settled); i++ {
 		for id := range s.waiters[settled[i]] {
-			if i < 2 {
-				news.Starts = append(news.Starts, id)
+			if len(seen) == mostFollowers {
+				break
 			}
 			if !seen[id] {
 				seen[id], settled = true, append(settled, id, s.open[id].progress.GetRetryOf())
@@ -101,25 +96,59 @@ func (s *step) stranded(t *task) bool {
 	return w.Held
 }
 
-// timeHolds notes since when each task that awaits others has been held, and fails those that have been for too long.
-func (s *step) timeHolds(c *Sweep) {
+// timeHolds notes since when each of some tasks that await others has been held, and fails those that have been for too long.
+func (s *step) timeHolds(c *Sweep, tasks []uint64) {
 	statuses := NewStatuses(s.Batch)
-	for _, id := range s.awaitingTasks() {
+	for _, id := range tasks {
 		t := s.open[id]
+		if t == nil || len(t.progress.GetAwaits()) == 0 {
+			continue
+		}
 		p := t.progress
 		w, err := statuses.Wait(id, p)
 		s.Check(err)
-		switch noted := p.GetStrandedAge() != 0; {
-		case w.Held && !noted:
-			p.StrandedAge = s.age + c.GetElapsedMs()
-			s.touch(t)
-		case !w.Held && noted:
+		switch {
+		case !p.holdIsDue(w, s.age, c.GetMaxWaitMs()):
+		case !w.Held:
 			p.StrandedAge = 0
-			s.touch(t)
-		case w.Held && c.GetMaxWaitMs() > 0 && s.age-max(p.GetStrandedAge(), p.GetSinceAge()) >= c.GetMaxWaitMs():
+			s.Put(progressKey(id), p)
+		case p.GetStrandedAge() == 0:
+			p.StrandedAge = s.age + c.GetElapsedMs()
+			s.Put(progressKey(id), p)
+		default:
 			s.moveAll(t, failed, blocked)
 		}
 	}
+}
+
+// holdIsDue reports whether a task that awaits others has become held, has ceased to be, or has been for too long.
+func (p *Progress) holdIsDue(w Wait, age, maxWaitMs int64) bool {
+	return w.Held != (p.GetStrandedAge() != 0) || w.Held && maxWaitMs > 0 && age-max(p.GetStrandedAge(), p.GetSinceAge()) >= maxWaitMs
+}
+
+// DueHolds picks from the tasks that await others those that a Sweep should name. The leader reads them beside the log,
+// so that applying the command costs nothing for the rest.
+func DueHolds(r pebble.Reader, awaiting []uint64, maxWaitMs int64) (due []uint64, err error) {
+	counters, statuses := &Counters{}, NewStatuses(r)
+	if _, err := record.Get(r, countersKey(), counters); err != nil {
+		return nil, err
+	}
+	for _, id := range awaiting {
+		p, err := ReadProgress(r, id)
+		if errors.Is(err, record.ErrNotFound) || err == nil && p.unended() == 0 {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		w, err := statuses.Wait(id, p)
+		if err != nil {
+			return nil, err
+		}
+		if p.holdIsDue(w, counters.GetAge(), maxWaitMs) {
+			due = append(due, id)
+		}
+	}
+	return due, nil
 }
 
 // start changes nothing in a task that has started or ended.

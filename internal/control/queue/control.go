@@ -159,9 +159,7 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 	if p.GetRetryOf() != 0 {
 		return 0, record.Refuse(record.ErrTooEarly, "task %d is a retry, and goes when task %d is removed", c.GetTask(), p.GetRetryOf())
 	}
-	if err := s.checkUnread(fmt.Sprint("the outputs of task ", c.GetTask()), func(t *task) bool {
-		return slices.Contains(t.sources, c.GetTask()) || slices.Contains(t.progress.GetAwaits(), c.GetTask())
-	}); err != nil {
+	if err := s.checkUnread(fmt.Sprint("the outputs of task ", c.GetTask()), s.outputReaders[c.GetTask()], s.waiters[c.GetTask()]); err != nil {
 		return 0, err
 	}
 	for _, id := range chain {
@@ -207,10 +205,10 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 }
 
 // checkUnread refuses to remove what an open task reads.
-func (s *step) checkUnread(what string, reads func(*task) bool) error {
+func (s *step) checkUnread(what string, readers ...map[uint64]bool) error {
 	var reader uint64
-	for id, t := range s.open {
-		if reads(t) {
+	for _, tasks := range readers {
+		for id := range tasks {
 			reader = max(reader, id)
 		}
 	}

@@ -132,12 +132,14 @@ func (q *Queue) Listen(fn func(News)) {
 	q.feed.listener = fn
 }
 
-// BlockedTasks lists the open tasks that have jobs waiting for other jobs.
-func (q *Queue) BlockedTasks() []uint64 {
+// BlockedTasks lists the open tasks that have jobs waiting for other jobs. It looks at so many merges at most, and at others each time.
+func (q *Queue) BlockedTasks(most int) (ids []uint64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	var ids []uint64
 	for id, t := range q.trees {
+		if most--; most < 0 {
+			break
+		}
 		if t.progress.GetBlocked() > 0 {
 			ids = append(ids, id)
 		}

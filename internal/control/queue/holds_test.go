@@ -6,6 +6,11 @@ import (
 )
 
 func TestAChainedTaskFailsOnlyAfterAHoldOfMaxWait(t *testing.T) {
+	t.Run("as 0.6 logged it", func(t *testing.T) { testHoldOfMaxWait(t, false) })
+	t.Run("with the tasks named", func(t *testing.T) { testHoldOfMaxWait(t, true) })
+}
+
+func testHoldOfMaxWait(t *testing.T, named bool) {
 	m := newMember(t)
 	first := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
 	info := newInfo("ada", 1)
@@ -19,6 +24,11 @@ func TestAChainedTaskFailsOnlyAfterAHoldOfMaxWait(t *testing.T) {
 		for range days {
 			c := sweepCommand(24 * time.Hour)
 			c.GetSweep().TimesHolds = true
+			if named {
+				due, err := DueHolds(m.db, m.q.Awaiting(), c.GetSweep().GetMaxWaitMs())
+				m.check(err)
+				c.GetSweep().NamesHolds, c.GetSweep().DueHolds = true, due
+			}
 			m.do(c)
 			m.restart()
 		}

@@ -33,10 +33,14 @@ type Queue struct {
 	counters *Counters
 	open     map[uint64]*task
 	spenders map[spenderID]*spender
-	trees    map[uint64]*task           // the open ones that are merges
-	waiters  map[uint64]map[uint64]bool // by task: those that await it
-	unended  uint64                     // jobs of all users
+	trees    map[uint64]*task // the open ones that are merges
+	waiters  index[uint64]    // by the tasks that they await
+	unended  uint64           // jobs of all users
+	awaiting uint64           // of those, the ones that wait for other tasks
 	feed     feed
+
+	outputReaders index[uint64] // by the tasks whose outputs they read
+	uploadReaders index[string] // by the uploads that they read, as datasets or software
 }
 
 // New returns the machine to register under Tag.
@@ -157,7 +161,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.counters, q.open, q.spenders, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[spenderID]*spender{}, 0
-	q.trees, q.waiters = map[uint64]*task{}, map[uint64]map[uint64]bool{}
+	q.trees, q.waiters = map[uint64]*task{}, index[uint64]{}
+	q.outputReaders, q.uploadReaders, q.awaiting = index[uint64]{}, index[string]{}, 0
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}

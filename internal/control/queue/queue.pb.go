@@ -3086,8 +3086,10 @@ func (x *Unblock) GetFailure() string {
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MaxWaitMs     int64                  `protobuf:"varint,1,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
-	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`     // since this leader's last sweep, by its monotonic clock
-	TimesHolds    bool                   `protobuf:"varint,80,opt,name=times_holds,json=timesHolds,proto3" json:"times_holds,omitempty"` // a task that awaits others fails by how long it has been held, not by how long it has waited
+	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`      // since this leader's last sweep, by its monotonic clock
+	TimesHolds    bool                   `protobuf:"varint,80,opt,name=times_holds,json=timesHolds,proto3" json:"times_holds,omitempty"`  // a task that awaits others fails by how long it has been held, not by how long it has waited
+	NamesHolds    bool                   `protobuf:"varint,110,opt,name=names_holds,json=namesHolds,proto3" json:"names_holds,omitempty"` // only the tasks in due_holds are timed so, and not all that await others
+	DueHolds      []uint64               `protobuf:"varint,111,rep,packed,name=due_holds,json=dueHolds,proto3" json:"due_holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3141,6 +3143,20 @@ func (x *Sweep) GetTimesHolds() bool {
 		return x.TimesHolds
 	}
 	return false
+}
+
+func (x *Sweep) GetNamesHolds() bool {
+	if x != nil {
+		return x.NamesHolds
+	}
+	return false
+}
+
+func (x *Sweep) GetDueHolds() []uint64 {
+	if x != nil {
+		return x.DueHolds
+	}
+	return nil
 }
 
 // TrimTombstones forgets tombstones that a later one covers.
@@ -4207,13 +4223,16 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"g\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"\xa5\x01\n" +
 	"\x05Sweep\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\x12\x1d\n" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\x12\x1f\n" +
 	"\vtimes_holds\x18P \x01(\bR\n" +
-	"timesHolds\"*\n" +
+	"timesHolds\x12\x1f\n" +
+	"\vnames_holds\x18n \x01(\bR\n" +
+	"namesHolds\x12\x1b\n" +
+	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"E\n" +
 	"\bRestored\x12\x1a\n" +

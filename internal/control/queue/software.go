@@ -164,7 +164,7 @@ func (s *step) removeSoftware(c *RemoveDataset) (*api.SoftwareInfo, error) {
 	case len(standing) > 1:
 		return nil, record.Refuse(record.ErrInvalid, "the software %s has %d versions: name one, as in %s", c.GetName(), len(standing), info.Ref())
 	}
-	if err := s.checkUnread("the software "+info.Ref(), func(t *task) bool { return slices.Contains(t.uploads, index) }); err != nil {
+	if err := s.checkUnread("the software "+info.Ref(), s.uploadReaders[index]); err != nil {
 		return nil, err
 	}
 	s.unclaim(gone.GetTree())

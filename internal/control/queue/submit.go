@@ -14,6 +14,9 @@ import (
 // MaxOpenTasks bounds the memory that small tasks can take, which the limits on jobs alone would not.
 const MaxOpenTasks = 1_000_000
 
+// MaxOpenTasksPerUser leaves half of them to the others. The leader keeps it before the log, so a few more may slip in together.
+const MaxOpenTasksPerUser = MaxOpenTasks / 2
+
 // submit logs part or all of a task. Until it is sealed a task is a draft, which nothing else can see.
 // Every check is made on the first part, to refuse early, and again at the seal, where it counts.
 func (s *step) submit(c *Submit) Result {
@@ -135,6 +138,9 @@ func (q *Queue) Room(user string, jobs uint32, s *api.Settings) (all, perUser ui
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	all, perUser = s.GetMaxQueued(), s.GetMaxQueuedPerUser()
+	if open := q.user(user).tasks; open >= MaxOpenTasksPerUser {
+		return all, perUser, record.Refuse(record.ErrFull, "%s has %d unfinished tasks, which is the limit: put more jobs in each", user, open)
+	}
 	return all, perUser, q.checkRoom(&Info{User: user, Total: jobs}, all, perUser)
 }
 

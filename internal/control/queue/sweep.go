@@ -36,8 +36,10 @@ func (s *step) sweep(c *Sweep) (more bool) {
 		s.dropDraft(id, info)
 	})
 	each(waitTimer, c.GetMaxWaitMs(), func(id uint64) { s.expire(s.open[id], c) })
-	if c.GetTimesHolds() && c.GetElapsedMs() > 0 {
-		s.timeHolds(c)
+	if c.GetNamesHolds() {
+		s.timeHolds(c, c.GetDueHolds())
+	} else if c.GetTimesHolds() && c.GetElapsedMs() > 0 {
+		s.timeHolds(c, inOrder(s.awaitingTasks()))
 	}
 	s.counters.Age += c.GetElapsedMs()
 	return more

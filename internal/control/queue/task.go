@@ -44,6 +44,7 @@ type task struct {
 	live     map[uint32]*History // of exactly the running jobs
 	sources  []uint64
 	uploads  []string // that it reads as datasets
+	awaiting uint32   // its part of Queue.awaiting
 	tree     bool
 	hardTime bool
 	dirty    []uint32 // pages of states that the current command has changed
@@ -65,11 +66,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
 	}
-	q.open[id] = t
-	if t.tree {
-		q.trees[id] = t
-	}
-	q.addWaiter(t)
+	q.enter(t)
 	t.owner.unended += uint64(p.unended())
 	q.unended += uint64(p.unended())
 	return t
@@ -199,13 +196,12 @@ func (s *step) save(t *task) {
 	}
 	t.dirty, t.touched = nil, false
 	p := t.progress
+	s.countAwaiting(t, p.awaiting())
 	if p.unended() == 0 {
 		p.EndedMs, p.Hold = max(s.now, p.GetSubmittedMs(), p.GetFirstStartMs()), ""
 		s.Delete(openKeys().U64(t.ID))
 		s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
-		delete(s.open, t.ID)
-		delete(s.trees, t.ID)
-		s.dropWaiter(t)
+		s.leave(t)
 		s.feed.add(Change{Kind: TaskEnded, Task: t.Task})
 	}
 	s.Put(progressKey(t.ID), p)

@@ -144,7 +144,7 @@ func (s *step) removeDataset(c *RemoveDataset) (*api.Dataset, error) {
 		return d, nil
 	}
 	if object := h.GetSeal().GetUpload(); object != "" {
-		if err := s.checkUnread("the dataset "+h.Ref(), func(t *task) bool { return slices.Contains(t.uploads, object) }); err != nil {
+		if err := s.checkUnread("the dataset "+h.Ref(), s.uploadReaders[object]); err != nil {
 			return nil, err
 		}
 		s.letGo(object, h.GetSeal().GetKeeper())

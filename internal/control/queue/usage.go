@@ -29,10 +29,12 @@ type spenderID struct {
 
 // A spender is a site, user or group in memory.
 type spender struct {
-	by      By
-	account *Account
-	unended uint64 // a user's jobs
-	touched bool
+	by       By
+	account  *Account
+	unended  uint64 // a user's jobs
+	awaiting uint64 // of those, the ones that wait for other tasks
+	tasks    int    // a user's that are open
+	touched  bool
 }
 
 func (q *Queue) spender(by By, name string) *spender {

@@ -36,9 +36,9 @@ func (svc *Service) Lead(ctx context.Context) {
 }
 
 func (svc *Service) runTimers(ctx context.Context) {
-	for swept := time.Now(); ; {
-		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
-		svc.trees.add(svc.Queue.BlockedTasks())
+	// Commits bring a merge up at once. Looking finds those that another leader, or later a store's absence, left waiting.
+	for swept, most := time.Now(), queue.MaxOpenTasks; ; most = tasksAtOnce {
+		svc.trees.add(svc.Queue.BlockedTasks(most))
 		select {
 		case <-time.After(time.Second):
 		case <-ctx.Done():
@@ -53,13 +53,32 @@ func (svc *Service) runTimers(ctx context.Context) {
 	}
 }
 
-const sweepEvery = time.Minute
+const (
+	sweepEvery = time.Minute
+	// tasksAtOnce bounds the tasks that a chore takes in one go, so that a user who has very many holds up no other.
+	tasksAtOnce = 256
+)
 
 func (svc *Service) sweep(ctx context.Context, maxWait, elapsed time.Duration) error {
+	awaiting := svc.Queue.Awaiting()
+	named := len(awaiting) > 0 && svc.Known(queue.Nights)
+	var due []uint64
+	if named {
+		err := svc.Log.View(func(r pebble.Reader) (err error) {
+			due, err = queue.DueHolds(r, awaiting, maxWait.Milliseconds())
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
 	for ; ; elapsed = 0 {
-		sweep := &queue.Sweep{MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}
-		sweep.TimesHolds = len(svc.Queue.Awaiting()) > 0
-		if result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
+		n := min(len(due), tasksAtOnce)
+		sweep := &queue.Sweep{
+			MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds(), TimesHolds: len(awaiting) > 0, NamesHolds: named, DueHolds: due[:n],
+		}
+		due = due[n:]
+		if result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); err != nil || !result.More && len(due) == 0 {
 			return err
 		}
 	}
