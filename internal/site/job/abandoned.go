@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/site/stream"
 )
 
 // abandoned is the streamed reads that broke off in work which may have to be done again.
@@ -53,17 +52,12 @@ func (a *abandoned) take() (rests []rest) {
 	return rests
 }
 
-// warm returns once the caches have had the reads' rests.
-func (a *abandoned) warm(ctx context.Context, source stream.Source) error {
-	for _, r := range a.take() {
-		if err := source.Copy(ctx, io.Discard, r.in, r.offset, r.length); err != nil {
+// warmAbandoned returns once the caches have had the reads' rests.
+func (m *meter) warmAbandoned(ctx context.Context) error {
+	for _, r := range m.abandoned.take() {
+		if err := m.source.Copy(ctx, io.Discard, r.in, r.offset, r.length); err != nil {
 			return readFailure(r.in, err)
 		}
 	}
 	return nil
-}
-
-// warmAbandoned comes before work is done again, which would be held up too for as long as the caches lack those bytes.
-func (a *Attempt) warmAbandoned(ctx context.Context) error {
-	return a.waitFor(ctx, func(ctx context.Context) error { return a.meter.abandoned.warm(ctx, a.meter.source) })
 }

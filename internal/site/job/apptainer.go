@@ -22,20 +22,6 @@ func homes() (all []string) {
 	return all
 }
 
-// OptionalMounts is all that jobs may have shown to them beyond the pilot's mounts, given its repositories' folders and its Apptainer, if any.
-func OptionalMounts(cvmfs map[string]string, apptainer string) map[string]string {
-	mounts := map[string]string{}
-	for repo, dir := range cvmfs {
-		mounts[CVMFSRoot+repo] = dir
-	}
-	if apptainer != "" {
-		for _, path := range apptainerFiles(apptainer, homes()) {
-			mounts[path] = path
-		}
-	}
-	return mounts
-}
-
 // apptainerFiles is what must be shown for that program to work, beyond the system's files. That is the prefix under
 // which it is installed, but of a person's folder only the parts that are Apptainer's.
 func apptainerFiles(program string, homes []string) []string {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"example.org/tess/api"
 )
 
 func TestApptainerInAHomeBringsOnlyItsOwnFiles(t *testing.T) {
@@ -37,5 +39,17 @@ func TestApptainerInAHomeBringsTheHelpersBesideIt(t *testing.T) {
 	want := []string{prefix + "/bin/apptainer", prefix + "/bin/squashfuse_ll", prefix + "/bin/unsquashfs", prefix + "/lib"}
 	if got := apptainerFiles(prefix+"/bin/apptainer", nil); !slices.Equal(slices.Sorted(slices.Values(got)), want) {
 		t.Errorf("jobs see %q", got)
+	}
+}
+
+func TestASitesMountHidesNothingOfAnImage(t *testing.T) {
+	image := t.TempDir()
+	must(t, os.MkdirAll(image+"/opt/root", 0o755))
+	must(t, os.MkdirAll(image+"/env/bin", 0o755))
+	must(t, os.Mkdir(image+"/mnt", 0o755))
+	a := launcher{root: image, binding: &api.Binding{Software: &api.Shown{Path: "/env"}}}
+	got := a.binds([]string{"/job", "/opt", "/opt/site", "/mnt", "/data", "/cvmfs/r", "/env"})
+	if want := []string{"/job", "/opt/site", "/mnt", "/data", "/cvmfs/r", "/env"}; !slices.Equal(got, want) {
+		t.Errorf("it binds %q, not %q", got, want)
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
-	"example.org/tess/internal/syntax/units"
 )
 
 // Options are what differs between the callers of an attempt.
@@ -46,28 +45,23 @@ type Attempt struct {
 	stdout *log
 	stderr *log
 
-	box       *sandbox.Sandbox
-	inputs    *inputs
-	promised  int64   // of the disk, for what it writes
-	bundle    *item   // what was sent, if anything
-	imageRoot string  // where this machine has the job's image, if there is one
-	shown     []stamp // of the files that the program is given
-	held      []*item // software to release at the end
-	sent      sentFiles
-	saver     *saver
+	box      *cell
+	inputs   shown
+	promised int64 // of the disk, for what it writes
+	bundle   *item // what was sent, if anything
+	image    launcher
+	shown    []stamp // of the parts that a merge is given
+	held     []*item // software to release at the end
+	saver    *saver
+	pace     pacing
 	progress
 
 	counted  counted
 	shows    sandbox.Tenant // what its sandbox must
 	resident *resident      // the program, if it stays up and has been started
-	aside    sentFiles      // those in the resident's sandbox, once a merge has another
 
-	signalled func() bool // whether box has had a signal from outside
-	probation *probation  // of the last run
+	probation *probation // of the last run
 
-	shortened     time.Duration             // the interval between saves, while lost ones keep it below --save-every
-	startup       time.Duration             // of each run, which is not work that a save could keep; zero until a restart has shown it
-	barren        int                       // runs that had to start again at their first live save
 	stopped       bool                      // the program was, during this step, for long enough to time a read out
 	filled        float64                   // the share of a parcel that its finished steps' names take
 	freeUntil     atomic.Pointer[time.Time] // see startsAgain
@@ -80,10 +74,11 @@ type Attempt struct {
 // NewAttempt prepares to run b. It does no I/O.
 func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	id := b.GetId()
-	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: withSoftware(environment(b), b), meter: newMeter(r.cfg.Source)}
-	a.meter.yieldAfter = api.Duration(b.GetYieldAfterS())
+	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: environment(b), meter: newMeter(r.cfg.Source, api.Duration(b.GetYieldAfterS()))}
+	a.pace = pacing{Every: a.plan.saveEvery(), Live: b.GetProgram().GetSaveSignal() != "", StartTime: r.cfg.StartTime, StopSlack: r.cfg.StopSlack, Machine: &r.late}
+	a.image = launcher{apptainer: r.cfg.Apptainer, binding: b}
 	a.span, a.first = newSpan(b, a.plan.steps()), int(id.GetPiece())
-	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
+	a.spool = &spool{settings: r.cfg.Settings, dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()
 	a.stdout, a.stderr = newLog("stdout", a.spool, limit, opts.Stdout), newLog("stderr", a.spool, limit, opts.Stderr)
 	return a
@@ -141,7 +136,7 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 		report.Skipped = a.leftOut()
 		return report, result
 	}
-	Explain(report, a.blameSignal(err))
+	explain(report, a.blameSignal(err))
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
 		return report, nil
 	}
@@ -160,14 +155,6 @@ func (a *Attempt) Close() {
 	a.spool.remove()
 }
 
-// checkSize refuses files that could not be kept, before any time goes into hashing them.
-func (a *Attempt) checkSize(size int64) error {
-	if limit := a.runner.cfg.Settings().GetMaxOutputBytes(); limit > 0 && size > limit {
-		return blame("there is %s to keep, and the grid allows a job %s: split the work into more jobs", units.Size(size).Human(), units.Size(limit).Human())
-	}
-	return nil
-}
-
 func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
 	return a.packWith(outputs, func() (*parcel.Parcel, error) {
 		return parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
@@ -179,11 +166,7 @@ func (a *Attempt) packWith(outputs []file, build func() (*parcel.Parcel, error))
 	if err := errors.Join(a.stdout.failed(), a.stderr.failed()); err != nil {
 		return nil, err
 	}
-	var size int64
-	for _, f := range outputs {
-		size += f.size
-	}
-	if err := a.checkSize(size); err != nil {
+	if err := a.spool.checkSize(sizeOf(outputs)); err != nil {
 		return nil, err
 	}
 	p, err := build()
@@ -225,7 +208,9 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
-	a.saver.flush(a.opts.Notice)
+	last, giveUp := a.opts.Notice.Before(parent, 0.1)
+	defer giveUp(nil)
+	a.saver.flush(last)
 	if errors.Is(err, stream.ErrGaveUp) {
 		_ = a.warmAbandoned(ctx) // the first error says more
 	}
@@ -238,12 +223,12 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if a.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.gathers() {
+	if a.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.plan.gathers() {
 		err = a.waitFor(ctx, func(ctx context.Context) error {
 			if err := a.bringSoftware(ctx, &tenant); err != nil {
 				return err
 			}
-			if a.gathers() {
+			if a.plan.gathers() {
 				return a.gatherParts(ctx)
 			}
 			return a.resume(ctx)
@@ -256,16 +241,19 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	for _, done := range a.done {
 		a.fitPart(done.outputs)
 	}
-	if a.gathers() && !a.merges() {
+	if a.plan.gathers() && !a.plan.merges() {
 		return nil // it runs no program
 	}
-	if a.inputs, err = a.openInputs(ctx); err != nil {
+	if a.inputs, err = openInputs(ctx, inputsConfig{
+		binding: a.b, plan: a.plan, span: a.span, next: a.next(), meter: a.meter, wait: a.waitFor,
+		streams: &a.runner.streams, files: a.runner.files, private: a.runner.cfg.Sandboxes.Isolation() != nil,
+	}); err != nil {
 		return err
 	}
 	if a.opts.Admit != nil {
 		a.meter.admit(a.opts.Admit)
 	}
-	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.bytes, 0)
+	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.Disk(), 0)
 	a.runner.files.promise(a.promised)
 	return a.acquire(tenant)
 }
@@ -277,13 +265,16 @@ func (a *Attempt) vacate() {
 	}
 	a.vacated = true
 	if a.inputs != nil {
-		a.inputs.close()
+		var linger func(func())
+		if a.resident.up() {
+			linger = a.resident.keepReading
+		}
+		a.inputs.Close(linger)
 	}
 	a.runner.files.promise(-a.promised)
 	a.park()
 	if a.box != nil {
-		a.keepSent()
-		a.runner.cfg.Sandboxes.Release(a.box)
+		a.box.release()
 	}
 	release(a.held)
 }

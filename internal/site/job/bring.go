@@ -1,12 +1,9 @@
 package job
 
 import (
-	"cmp"
 	"context"
-	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
@@ -32,7 +29,7 @@ func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (er
 		return err
 	}
 	if image != nil {
-		tenant.Image, a.imageRoot = image.path, image.path
+		tenant.Image, a.image.root = image.path, image.path
 	}
 	software, err := a.bring(ctx, a.b.GetSoftware().GetTree(), use{name: "software", limits: large})
 	if software == nil {
@@ -54,32 +51,10 @@ func (a *Attempt) bring(ctx context.Context, in *api.Input, u use) (*item, error
 	if in == nil {
 		return nil, nil
 	}
-	u.yields = a.meter.yieldAfter > 0
-	it, err := a.runner.software.get(ctx, in, softwareSource{a.meter}, u)
+	u.yields = a.b.GetYieldAfterS() > 0
+	it, err := a.runner.software.get(ctx, in, a.meter.software(), u)
 	if err == nil {
 		a.held = append(a.held, it)
 	}
 	return it, err
 }
-
-// withSoftware adds the variables of a binding's software to env. The task's own win, except that the software comes first on PATH.
-func withSoftware(env []string, b *api.Binding) []string {
-	software := b.GetSoftware()
-	if software == nil {
-		return env
-	}
-	search := softwarePath(software)
-	for _, setting := range slices.Backward(env) {
-		if rest, ok := strings.CutPrefix(setting, "PATH="); ok {
-			search += ":" + rest
-			break
-		}
-	}
-	var first []string
-	for _, name := range slices.Sorted(maps.Keys(software.GetEnv())) {
-		first = append(first, name+"="+software.GetEnv()[name])
-	}
-	return slices.Concat(first, env, []string{"PATH=" + search})
-}
-
-func softwarePath(s *api.Shown) string { return cmp.Or(s.GetEnv()["PATH"], s.GetPath()+"/bin") }

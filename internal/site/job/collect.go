@@ -14,20 +14,17 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-func (a *Attempt) collectStep(step int) ([]file, error) {
-	patterns, err := a.plan.outputs(step)
+// collect takes a finished program's outputs out of its sandbox.
+func (s *spool) collect(box *cell, patterns []string) ([]file, error) {
+	g, err := s.newGathering(box)
 	if err != nil {
 		return nil, err
 	}
-	return a.collect(patterns)
-}
-
-// collect takes a finished program's outputs out of its sandbox.
-func (a *Attempt) collect(patterns []string) ([]file, error) {
+	defer g.close()
 	if len(patterns) == 0 {
-		return a.collectAll()
+		return g.all()
 	}
-	outputs, err := a.gather(patterns)
+	outputs, err := g.gather(patterns)
 	for _, f := range outputs {
 		if top, _, _ := strings.Cut(f.name, "/"); top == "stdout" || top == "stderr" {
 			return nil, blame("an output may not be named %s: that name is kept for what the program prints", top)
@@ -36,20 +33,12 @@ func (a *Attempt) collect(patterns []string) ([]file, error) {
 	return outputs, err
 }
 
-// collectAll is for a task that names no outputs. It takes each file that the program made or changed, and
+// all is for a task that names no outputs. It takes each file that the program made or changed, and
 // passes over what could not be an output, since nobody asked for it.
-func (a *Attempt) collectAll() ([]file, error) {
-	if a.b.GetProgram().GetDiscardFiles() {
-		return nil, nil
-	}
-	g, err := a.newGathering()
-	if err != nil {
-		return nil, err
-	}
-	defer g.close()
+func (g *gathering) all() ([]file, error) {
 	sources := map[string]string{} // of each name that is kept
-	err = walk(g.work.Root, "", func(at string, info fs.FileInfo) (bool, error) {
-		if !info.Mode().IsRegular() || a.sent.untouched(at, info) {
+	err := walk(g.work.Root, "", func(at string, info fs.FileInfo) (bool, error) {
+		if !info.Mode().IsRegular() || g.sent.untouched(at, info) {
 			return info.Name() != "__pycache__", nil
 		}
 		name := strings.ToValidUTF8(at, "?")
@@ -73,12 +62,7 @@ func (a *Attempt) collectAll() ([]file, error) {
 
 // gather takes the files that the patterns match, and all that is in the folders they match, in name order.
 // An output must be there, and be the program's work: a sent file of its name may be left from a trial run.
-func (a *Attempt) gather(patterns []string) ([]file, error) {
-	g, err := a.newGathering()
-	if err != nil {
-		return nil, err
-	}
-	defer g.close()
+func (g *gathering) gather(patterns []string) ([]file, error) {
 	for _, pattern := range patterns {
 		names, err := find(g.view, path.Clean(pattern))
 		if machineFault(err) {
@@ -96,10 +80,10 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 		case g.matched > 0:
 		case leaves(err):
 			return nil, errOutside(pattern)
-		case len(names) > 0 && a.sent.has(names[0]):
+		case len(names) > 0 && g.sent.has(names[0]):
 			return nil, blame("the program wrote no output %s: %s was sent, and is untouched", pattern, names[0])
 		default:
-			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(g.work, a.sent))
+			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(g.work, g.sent))
 		}
 	}
 	for _, f := range g.behind {
@@ -113,21 +97,21 @@ func (a *Attempt) gather(patterns []string) ([]file, error) {
 	return g.sorted(), nil
 }
 
-// newGathering starts taking files out of the attempt's sandbox. The caller must close it.
-func (a *Attempt) newGathering() (*gathering, error) {
-	if err := a.sent.dateChanges(a.box); err != nil {
+// newGathering starts taking files out of a sandbox. The caller must close it.
+func (s *spool) newGathering(box *cell) (*gathering, error) {
+	if err := box.dateChanges(); err != nil {
 		return nil, err
 	}
-	work, err := openWork(a.box)
+	work, err := box.openWork()
 	if err != nil {
 		return nil, err
 	}
-	view, err := a.box.View()
+	view, err := box.View()
 	if err != nil {
 		work.Close()
 		return nil, err
 	}
-	return &gathering{work: work, view: view, spool: a.spool, sent: a.sent, checkSize: a.checkSize, found: map[string]file{}, taken: map[string]bool{}}, nil
+	return &gathering{work: work, view: view, spool: s, sent: box.sent, found: map[string]file{}, taken: map[string]bool{}}, nil
 }
 
 func (g *gathering) close() {
@@ -168,15 +152,14 @@ func (g *gathering) resolve(name, at string, passed func(string, fs.FileInfo)) (
 }
 
 type gathering struct {
-	work      workdir
-	view      *sandbox.View
-	spool     *spool
-	sent      sentFiles // left out if untouched
-	found     map[string]file
-	matched   int
-	linked    int // how many names it has reached through links
-	bytes     int64
-	checkSize func(int64) error
+	work    workdir
+	view    *sandbox.View
+	spool   *spool
+	sent    sentFiles // left out if untouched
+	found   map[string]file
+	matched int
+	linked  int // how many names it has reached through links
+	bytes   int64
 
 	// What a program wrote behind a sent link to a folder is an output, unless it is one under another name.
 	behind  []foundFile
@@ -309,7 +292,7 @@ func (g *gathering) keep(name, at string, info fs.FileInfo, link bool) error {
 		return errTooManyFiles()
 	}
 	g.bytes += info.Size()
-	if err := g.checkSize(g.bytes); err != nil {
+	if err := g.spool.checkSize(g.bytes); err != nil {
 		return err
 	}
 	// A program that stays up may have put a pipe there by now, and may write again to what a link leads to.
@@ -325,7 +308,7 @@ func (g *gathering) keep(name, at string, info fs.FileInfo, link bool) error {
 // follow returns where a link leads, from the working directory. The result may lie outside it.
 func (g *gathering) follow(link string) (string, error) {
 	target, err := g.work.Readlink(link)
-	if rest, ok := strings.CutPrefix(target, g.work.box.Inside(g.work.Name())+"/"); ok {
+	if rest, ok := strings.CutPrefix(target, g.work.inside()+"/"); ok {
 		return path.Clean(rest), err
 	}
 	if path.IsAbs(target) {
@@ -360,12 +343,6 @@ func leaves(err error) bool {
 	return isPath && !isErrno
 }
 
-// machineFault reports whether a file operation failed for a reason that is not the job's.
-func machineFault(err error) bool {
-	errno, _ := errors.AsType[syscall.Errno](err)
-	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
-}
-
 // wroteInstead names a few of the files that the program did leave.
 func wroteInstead(work workdir, sent sentFiles) string {
 	entries, _ := fs.ReadDir(work.FS(), ".") // only a hint
@@ -379,4 +356,30 @@ func wroteInstead(work workdir, sent sentFiles) string {
 		return ""
 	}
 	return " (it left " + strings.Join(names, ", ") + ")"
+}
+
+// takeAway removes a step's outputs from under the program, so that none is changed or counted again.
+// One that is still open may lack its end.
+func takeAway(box *cell, outputs []file) error {
+	if len(outputs) == 0 {
+		return nil
+	}
+	work, err := box.openWork()
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	open := box.Writing()
+	for _, f := range outputs {
+		info, err := work.Stat(f.name)
+		if err == nil && slices.ContainsFunc(open, func(o fs.FileInfo) bool { return os.SameFile(o, info) }) {
+			return blame("the program asked for its next step with the output %s still open: close it first", f.name)
+		}
+	}
+	for _, f := range outputs {
+		if err := work.Remove(f.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return badName("the output", f.name, err)
+		}
+	}
+	return nil
 }

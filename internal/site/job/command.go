@@ -2,10 +2,10 @@ package job
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/syntax/cmdline"
@@ -58,7 +58,7 @@ func (p plan) during(step int, err error) error {
 		given = paths
 	}
 	fine := p.b.GetProgram().GetEntries() != "" // the number of such a step would tell a user nothing
-	if slice, of := p.listed.Slice(step - p.base); of > 1 && !fine {
+	if slice, of := p.sliceOf(step); of > 1 && !fine {
 		given = append(given, fmt.Sprint("slice ", slice))
 	}
 	switch {
@@ -80,7 +80,7 @@ func (p plan) placeholders(more ...cmdline.Value) []cmdline.Value {
 }
 
 func (p plan) slice(step int) cmdline.Value {
-	slice, _ := p.listed.Slice(step - p.base)
+	slice, _ := p.sliceOf(step)
 	return cmdline.Text("{slice}", strconv.Itoa(slice))
 }
 
@@ -140,34 +140,34 @@ func output(name string) cmdline.Value {
 	return cmdline.Value{Name: "{output}", Items: []string{name}, File: true}
 }
 
-// FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
-func FirstCommand(b *api.Binding) ([]string, error) {
-	p := newPlan(b)
-	if p.steps() == 0 {
-		return p.words, nil
-	}
-	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
+// gathers reports whether the attempt is the merge of a job's pieces.
+func (p plan) gathers() bool {
+	return p.b.GetPiece() != nil && p.b.GetId().GetPiece() == p.b.GetPiece().GetSteps()
 }
 
-func threadVariables() []string {
-	return []string{
-		"OMP_NUM_THREADS", "OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS", "NUMBA_NUM_THREADS",
-		"JULIA_NUM_THREADS", "RAYON_NUM_THREADS", "ROOT_MAX_THREADS", "GOMAXPROCS",
-	}
+// merges reports whether the steps' outputs are joined by a command.
+func (p plan) merges() bool {
+	return len(p.b.GetProgram().GetMerge()) > 0 && len(p.b.GetProgram().GetOutputs()) > 0
 }
 
-// environment returns all that a program sees, except the sandbox's HOME and TMPDIR. Later entries win.
-func environment(b *api.Binding) []string {
-	cores := fmt.Sprint(max(b.GetNeeds().GetResources().GetCores(), 1))
-	env := []string{"PATH=/usr/local/bin:/usr/bin:/bin"}
-	for _, name := range threadVariables() {
-		env = append(env, name+"="+cores)
+// staysUp reports whether one start of the program serves step after step.
+func (p plan) staysUp() bool { return p.b.GetProgram().GetStayUp() && !p.gathers() }
+
+// saveEvery is the most work that may go unsaved.
+func (p plan) saveEvery() time.Duration {
+	if every := api.Duration(p.b.GetProgram().GetSaveEveryS()); every > 0 {
+		return every
 	}
-	own := b.GetProgram().GetEnv()
-	for _, name := range slices.Sorted(maps.Keys(own)) {
-		env = append(env, name+"="+own[name])
+	return 5 * time.Minute
+}
+
+// sliceOf says which of how many slices of its input a step is.
+func (p plan) sliceOf(step int) (slice, of int) { return p.listed.Slice(step - p.base) }
+
+// residentCommand returns the arguments of a program that stays up, which fills in those that change from step to step.
+func (p plan) residentCommand(step int, input func(int) string) ([]string, error) {
+	if p.listed.PerInput {
+		return fill(p.words, p.placeholders())
 	}
-	id := b.GetId()
-	return append(env, "TESS_CORES="+cores, fmt.Sprint("TESS_TASK=", id.GetTask()),
-		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_PIECE=", id.GetPiece()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt()))
+	return fill(p.words, p.placeholders(p.files(step, input)))
 }

@@ -2,12 +2,13 @@ package job
 
 import (
 	"errors"
-	"example.org/tess/internal/data/filetree"
 	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
 	"time"
+
+	"example.org/tess/internal/data/filetree"
 )
 
 var errDamaged = filetree.ErrDamaged
@@ -91,4 +92,26 @@ func download(path string, fill func(io.Writer) error) (s stamp, err error) {
 		return s, s.damaged()
 	}
 	return s, nil
+}
+
+// writerFunc makes a function an io.Writer.
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+// mode is that of a file that programs may read.
+func mode(executable bool) fs.FileMode {
+	if executable {
+		return 0o755
+	}
+	return 0o644
+}
+
+// open returns a reader that fails at the end if the file has changed.
+func (s stamp) open() (io.ReadCloser, error) {
+	r, err := os.Open(s.path)
+	if err != nil {
+		return nil, err
+	}
+	return stampedReader{r, s}, nil
 }

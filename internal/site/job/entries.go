@@ -5,41 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/entries"
-	"example.org/tess/internal/syntax/cmdline"
 )
-
-// counted is the input whose entries the attempt is working through.
-type counted struct {
-	entries.Division
-	base int // the job's number for its first step
-}
-
-// covers reports whether the step is one of the input's.
-func (c counted) covers(step int) bool { return c.base <= step && step < c.base+c.Steps }
-
-// between returns the range of entries of the steps from step up to end. Without --entries it is 0 to 0.
-func (c counted) between(step, end int) (first, last int64) {
-	if !c.covers(step) {
-		return 0, 0
-	}
-	return c.First(step - c.base), c.First(end - c.base)
-}
-
-// idle reports whether the steps from step up to end leave the program nothing to do.
-func (c counted) idle(step, end int) bool { return c.covers(step) && !c.Runs(step-c.base, end-c.base) }
-
-func (c counted) placeholders(step, end int) []cmdline.Value {
-	if !c.covers(step) {
-		return nil
-	}
-	first, last := c.between(step, end)
-	return []cmdline.Value{cmdline.Text("{first}", fmt.Sprint(first)), cmdline.Text("{last}", fmt.Sprint(last))}
-}
 
 // reach returns the end of the steps that one run of the program covers if it starts at step. That is at most limit.
 // If the entries cannot be counted, it is the end of all the input's steps, which fail alike.
@@ -47,7 +17,7 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 	if a.b.GetProgram().GetEntries() == "" {
 		return step + 1, nil
 	}
-	slice, steps := a.plan.listed.Slice(step - a.plan.base)
+	slice, steps := a.plan.sliceOf(step)
 	base := step - slice
 	limit = min(limit, base+steps)
 	if !a.counted.covers(step) {
@@ -56,10 +26,10 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 		if err != nil {
 			return limit, err
 		}
-		a.counted = counted{division, base}
+		a.counted = counted{Division: division, base: base}
 	}
 	var want int64
-	a.runner.sizers.use(a.b, func(s *entries.Sizer) { want = s.Want(a.saveEvery(), a.counted.Entries) })
+	a.runner.sizers.use(a.b, func(s *entries.Sizer) { want = s.Want(a.plan.saveEvery(), a.counted.Entries) })
 	return base + a.counted.Reach(slice, limit-base, want), nil
 }
 
@@ -87,7 +57,7 @@ func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]file, error)
 		return nil, nil
 	}
 	first, last := a.counted.between(step, end)
-	run, start := entries.Run{Entries: last - first, Warming: a.staysUp() && !a.resident.up()}, time.Now()
+	run, start := entries.Run{Entries: last - first, Warming: a.plan.staysUp() && !a.resident.up()}, time.Now()
 	outputs, err := a.runStep(ctx, step, end)
 	if err != nil {
 		return nil, fmt.Errorf("entries %d to %d: %w", first, last, err)
@@ -95,29 +65,4 @@ func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]file, error)
 	run.Took = time.Since(start)
 	a.runner.sizers.use(a.b, func(s *entries.Sizer) { s.Observe(run) })
 	return outputs, nil
-}
-
-// sizers keeps what a machine has learned of its latest tasks, so that only their first jobs here start with a trial range.
-type sizers struct {
-	mu       sync.Mutex
-	new, old map[string]*entries.Sizer
-}
-
-// use calls f with the sizer of the jobs that do the same as b to each entry.
-func (s *sizers) use(b *api.Binding, f func(*entries.Sizer)) {
-	const kept = 256
-	key := fmt.Sprintf("%d %q %q %q", b.GetId().GetTask(), b.GetDataset(), b.GetLabels(), b.GetArgs())
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.new[key] == nil {
-		sizer := s.old[key]
-		if sizer == nil {
-			sizer = &entries.Sizer{}
-		}
-		if s.new == nil || len(s.new) == kept {
-			s.new, s.old = map[string]*entries.Sizer{}, s.new
-		}
-		s.new[key] = sizer
-	}
-	f(s.new[key])
 }

@@ -22,6 +22,7 @@ type failure struct {
 
 func (f *failure) Error() string { return f.reason }
 
+// failf makes a failure.
 func failf(outcome api.Outcome, format string, args ...any) *failure {
 	return &failure{outcome: outcome, reason: fmt.Sprintf(format, args...)}
 }
@@ -31,6 +32,7 @@ func blame(format string, args ...any) *failure {
 	return failf(api.Outcome_OUTCOME_FAILED, format, args...)
 }
 
+// reclaimed ends an attempt whose machine or slot is wanted.
 func reclaimed() *failure { return failf(api.Outcome_OUTCOME_RECLAIMED, "the machine was reclaimed") }
 
 // readFailure classes an error from reading in.
@@ -41,7 +43,7 @@ func readFailure(in *api.Input, err error) error {
 	if diskFault(err) {
 		return fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err)
 	}
-	return GridFault(fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err))
+	return ofGrid(fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err))
 }
 
 // gridFault is an error of the caches or stores, or of the way to them.
@@ -49,8 +51,8 @@ type gridFault struct{ error }
 
 func (f gridFault) Unwrap() error { return f.error }
 
-// GridFault marks err as never the job's own, however often the job meets it.
-func GridFault(err error) error { return gridFault{err} }
+// ofGrid marks err as never the job's own, however often the job meets it.
+func ofGrid(err error) error { return gridFault{err} }
 
 // diskFault reports whether the kernel has said that the machine's disk is full or failing.
 func diskFault(err error) bool {
@@ -66,17 +68,18 @@ func badName(option, name string, err error) error {
 	return blame("%s %s cannot be made in the job's directory: %v", option, name, err)
 }
 
-// Explain sets report's outcome, exit code and reason from the error that ended its attempt.
-func Explain(report *api.Report, err error) {
+// explain sets report's outcome, exit code and reason from the error that ended its attempt.
+func explain(report *api.Report, err error) {
 	report.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
 	f, classed := errors.AsType[*failure](err)
 	_, grids := errors.AsType[gridFault](err)
+	_, hosts := errors.AsType[hostError](err)
 	switch {
 	case classed:
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
 	case grids:
 		report.LostParts, _ = errors.AsType[lostParts](err)
-	case diskFault(err) || errors.Is(err, errNoRepository) || errors.Is(err, errSilent) || sandbox.HostAtFault(err):
+	case diskFault(err) || hosts || sandbox.HostAtFault(err):
 		report.Fault = api.Fault_FAULT_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED
@@ -95,3 +98,32 @@ func brief(text string) string {
 	}
 	return strings.ToValidUTF8(text, "?")
 }
+
+// machineFault reports whether a file operation failed for a reason that is not the job's.
+func machineFault(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
+}
+
+// outcomeOf is the outcome of a failure, and a system fault for any other error.
+func outcomeOf(err error) api.Outcome {
+	if f, ok := errors.AsType[*failure](err); ok {
+		return f.outcome
+	}
+	return api.Outcome_OUTCOME_SYSTEM_FAULT
+}
+
+// lostParts are the pieces whose parts a merge could not get.
+type lostParts []uint32
+
+func (l lostParts) Error() string {
+	return fmt.Sprintf("the outputs of %d of its pieces were lost, so their steps run again", len(l))
+}
+
+// errNoSoftware ends a job that has waited in vain for its sent files, image or software.
+var errNoSoftware = failf(api.Outcome_OUTCOME_STOPPED, api.NoSoftwareReason)
+
+// A hostError says what is wrong with this machine.
+type hostError string
+
+func (e hostError) Error() string { return string(e) }

@@ -46,7 +46,7 @@ func TestOnlyADisksOwnWordBlamesTheMachine(t *testing.T) {
 		api.Fault_FAULT_UNEXPLAINED: errors.New("something new"),
 	} {
 		var r api.Report
-		Explain(&r, err)
+		explain(&r, err)
 		if r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || r.GetFault() != want {
 			t.Errorf("%v is %v, want %v", err, &r, want)
 		}

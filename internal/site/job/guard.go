@@ -227,22 +227,6 @@ func (g *guard) look(reread bool) error {
 	return g.err
 }
 
-// checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
-func (a *Attempt) checkFiles(work time.Duration) error {
-	err := checkItems(a.held, a.bundle, func(g *guard) error { return g.check(work) })
-	return cmp.Or(err, intact(a.shown...), a.inputs.check())
-}
-
-// rereadLater returns a function that fails if the bytes of the attempt's software, image or inputs have changed by now.
-// They stay on the machine until it has been called, which it must be once.
-func (a *Attempt) rereadLater() func() error {
-	held, bundle, inputs, now := holdAgain(a.held), a.bundle, a.inputs.rereadLater(), time.Now()
-	return func() error {
-		defer release(held)
-		return cmp.Or(inputs(), checkItems(held, bundle, func(g *guard) error { return g.readSince(now) }))
-	}
-}
-
 // checkItems passes over the bundle: the program has a copy, which was checked when it was made.
 func checkItems(items []*item, bundle *item, check func(*guard) error) (first error) {
 	for _, it := range items {

@@ -128,7 +128,7 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 func TestNothingIsKeptOfAShortRunWithRotInALargeInput(t *testing.T) {
 	m, b := newMachine(t), shell(pause, "{input}")
 	b.Inputs = []*api.Input{m.input("a", "thirteen long")}
-	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.(*stagedInputs).staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
 }
 
 func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
@@ -143,7 +143,7 @@ func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
 func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) {
 	m, b := newMachine(t), shell(`[ $1 = 0 ] || exec sleep 20; `+pause, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
-	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.(*stagedInputs).staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
 	if m.saved != nil {
 		t.Error("a step was saved")
 	}
@@ -156,7 +156,7 @@ func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
 	var stuck *time.Timer
 	m.runDisturbed(b, Options{}, func(a *Attempt) {
 		if stalled == nil {
-			stalled = a.inputs.staged[0].file.guard
+			stalled = a.inputs.(*stagedInputs).staged[0].file.guard
 			stalled.reading.Lock()
 			stuck = time.AfterFunc(30*time.Second, stalled.reading.Unlock)
 		} else if stuck.Stop() {

@@ -153,7 +153,7 @@ func (m *machine) runWith(b *api.Binding, opts Options) outcome {
 func (m *machine) runHeard(b *api.Binding, hear func(*sandbox.Sandbox) error) outcome {
 	var a *Attempt
 	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
-		if err := hear(a.box); err != nil {
+		if err := hear(a.box.Sandbox); err != nil {
 			m.t.Error(err)
 		}
 		return len(p), nil

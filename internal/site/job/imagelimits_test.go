@@ -3,24 +3,8 @@ package job
 import (
 	"archive/tar"
 	"bytes"
-	"os"
-	"slices"
 	"testing"
-
-	"example.org/tess/api"
 )
-
-func TestASitesMountHidesNothingOfAnImage(t *testing.T) {
-	image := t.TempDir()
-	must(t, os.MkdirAll(image+"/opt/root", 0o755))
-	must(t, os.MkdirAll(image+"/env/bin", 0o755))
-	must(t, os.Mkdir(image+"/mnt", 0o755))
-	a := &Attempt{imageRoot: image, b: &api.Binding{Software: &api.Shown{Path: "/env"}}}
-	got := a.binds([]string{"/job", "/opt", "/opt/site", "/mnt", "/data", "/cvmfs/r", "/env"})
-	if want := []string{"/job", "/opt/site", "/mnt", "/data", "/cvmfs/r", "/env"}; !slices.Equal(got, want) {
-		t.Errorf("it binds %q, not %q", got, want)
-	}
-}
 
 func TestAVariableThatAnImageWouldDropFailsTheJob(t *testing.T) {
 	m, b := newMachine(t), shell("true")

@@ -24,7 +24,6 @@ type liveSaves struct {
 	// last is the file last seen at the path. While it is open no other can get its inode.
 	last     *os.File
 	lastInfo fs.FileInfo
-	taken    int
 	// doubted is a new file that waits to be taken until cleared says that the reads before it were sound.
 	doubted fs.FileInfo
 	cleared func() (bool, error)
@@ -41,7 +40,7 @@ func (a *Attempt) openLiveSaves(record record) (*liveSaves, error) {
 		return nil, blame("--save-signal %s names no signal", program.GetSaveSignal())
 	}
 	var err error
-	if l.work, err = openWork(a.box); err != nil {
+	if l.work, err = a.box.openWork(); err != nil {
 		return nil, err
 	}
 	return l, nil
@@ -72,6 +71,13 @@ func (l *liveSaves) isNew(f *os.File, info fs.FileInfo) bool {
 	return f != nil && (l.last == nil || !os.SameFile(info, l.lastInfo)) && !beingWritten(f)
 }
 
+// came reports whether the program has replaced its state.
+func (l *liveSaves) came() bool {
+	f, info := l.open()
+	defer f.Close()
+	return l.isNew(f, info)
+}
+
 // take saves the state if the program has replaced it. ctx ends when the run can no longer be trusted.
 func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken bool, err error) {
 	f, info := l.open()
@@ -86,12 +92,12 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		return false, nil
 	}
 	if l.doubted == nil || !os.SameFile(info, l.doubted) || !info.ModTime().Equal(l.doubted.ModTime()) {
-		l.doubted, l.cleared = info, l.a.inputs.doubts()
+		l.doubted, l.cleared = info, l.a.inputs.Doubts()
 	}
 	if cleared, err := l.cleared(); !cleared {
 		return false, err
 	}
-	if err := l.a.checkSize(info.Size()); err != nil {
+	if err := l.a.spool.checkSize(info.Size()); err != nil {
 		return false, err
 	}
 	state, err := l.a.spool.copy(l.name, f, info)
@@ -105,7 +111,6 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	}
 	state.shape, l.doubted = shapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
-	l.taken++
 	l.a.box.Flush() // a resumed program will not print again what came before the rename
 	l.a.advance([]file{state}, position)
 	return true, nil

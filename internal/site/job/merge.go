@@ -1,15 +1,15 @@
 package job
 
 import (
-	"cmp"
 	"context"
-	"example.org/tess/internal/syntax/glob"
 	"fmt"
 	"maps"
 	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
+
+	"example.org/tess/internal/syntax/glob"
 )
 
 // merge runs the merge command once for each output name, on that name's parts in step order.
@@ -68,15 +68,5 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 	if err := a.runOnce(ctx, args, name); err != nil {
 		return nil, err
 	}
-	return a.collect([]string{glob.Escape(name)})
-}
-
-// makeWayFor removes a sent file that a merge might otherwise add to.
-func (a *Attempt) makeWayFor(result string) error {
-	work, err := openWork(a.box)
-	if err != nil {
-		return err
-	}
-	defer work.Close()
-	return badName("the output", result, cmp.Or(work.RemoveAll(result), work.mkdirs(path.Dir(result))))
+	return a.spool.collect(a.box, []string{glob.Escape(name)})
 }

@@ -42,7 +42,10 @@ type meter struct {
 	abandoned abandoned
 }
 
-func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
+// newMeter begins to measure. A read gives up after yieldAfter at the soonest, or with 0 never.
+func newMeter(source stream.Source, yieldAfter time.Duration) *meter {
+	return &meter{source: source, start: time.Now(), yieldAfter: yieldAfter}
+}
 
 func (m *meter) usage() *api.Usage {
 	stalled := m.stalled()
@@ -106,19 +109,16 @@ func (m *meter) ran(result sandbox.Result) {
 	m.peakMemory = max(m.peakMemory, result.PeakMemory)
 }
 
-// noteSave records that some progress is safe, in a save that this attempt has stored or else in the one that it loaded.
-func (m *meter) noteSave(p progress, stored bool) {
+// noteSave records that so much run time, with a state of so many bytes, is safe: in a save that this attempt has stored or else in the one that it loaded.
+func (m *meter) noteSave(ran time.Duration, bytes int64, stored, advanced bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if stored {
 		m.saves++
 		m.workedAtSave = time.Since(m.start) - m.waited
-		m.advanced = m.advanced || p.position > 0
+		m.advanced = m.advanced || advanced
 	}
-	m.saved, m.saveBytes = p.ran, 0
-	for _, f := range p.state {
-		m.saveBytes += f.size
-	}
+	m.saved, m.saveBytes = ran, bytes
 }
 
 func (m *meter) noteNewFormat() {
@@ -174,8 +174,8 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	return err
 }
 
-// copy is the source's, counting the bytes.
-func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+// fetch is the source's, counting the bytes.
+func (m *meter) fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
 	return m.copyOrYield(ctx, &tally{m: m, w: w}, in, offset, length)
 }
 
@@ -221,7 +221,3 @@ func (t *tally) Missed(bytes int64) {
 	defer t.m.mu.Unlock()
 	t.m.missed += bytes
 }
-
-type writerFunc func([]byte) (int, error)
-
-func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

@@ -21,15 +21,10 @@ const partsAtOnce = 16
 // Its wait for servers that are away counts from began.
 type PartLoader func(ctx context.Context, merge *api.Binding, part *api.Part, dir string, began time.Time) (*parcel.Manifest, error)
 
-// gathers reports whether the attempt is the merge of a job's pieces.
-func (a *Attempt) gathers() bool {
-	return a.b.GetPiece() != nil && a.b.GetId().GetPiece() == a.b.GetPiece().GetSteps()
-}
-
 // leavesPart reports whether the attempt runs only some of the job's steps.
 func (a *Attempt) leavesPart() bool {
 	_, trimmed := a.span.limit()
-	return trimmed || a.b.GetPiece() != nil && !a.gathers()
+	return trimmed || a.b.GetPiece() != nil && !a.plan.gathers()
 }
 
 // parcelShare is how much of a parcel's list of files these take.
@@ -44,7 +39,7 @@ func parcelShare(outputs []file) (share float64) {
 // fitPart follows a step. A part is one parcel, though a whole job may merge any number of files. So a piece that has
 // half filled one gives up its other steps, and a whole job keeps all of them from being given up.
 func (a *Attempt) fitPart(outputs []file) {
-	if a.filled += parcelShare(outputs); a.filled < 0.5 || !a.merges() || a.gathers() {
+	if a.filled += parcelShare(outputs); a.filled < 0.5 || !a.plan.merges() || a.plan.gathers() {
 		return
 	}
 	if a.leavesPart() {
@@ -57,7 +52,7 @@ func (a *Attempt) fitPart(outputs []file) {
 // giveBack reports whether a step's outputs would overfill the piece's part. The piece then ends before that step.
 func (a *Attempt) giveBack(outputs []file) bool {
 	const most = 0.99 // the rest is for the logs and the note
-	if len(a.done) == 0 || a.filled+parcelShare(outputs) < most || !a.merges() || !a.leavesPart() {
+	if len(a.done) == 0 || a.filled+parcelShare(outputs) < most || !a.plan.merges() || !a.leavesPart() {
 		return false
 	}
 	last := a.done[len(a.done)-1]
@@ -75,7 +70,7 @@ func (a *Attempt) giveBack(outputs []file) bool {
 // packPart makes the part of a piece whose steps are all done, and describes it in the report.
 func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 	var outputs []file
-	if !a.merges() { // or else only the result counts
+	if !a.plan.merges() { // or else only the result counts
 		for _, done := range a.done {
 			outputs = append(outputs, done.outputs...)
 		}
@@ -90,13 +85,6 @@ func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 		Hash: p.Hash[:], Size: p.Size, RanS: a.ran.Seconds(),
 	}
 	return p, nil
-}
-
-// lostParts are the pieces whose parts a merge could not get.
-type lostParts []uint32
-
-func (l lostParts) Error() string {
-	return fmt.Sprintf("the outputs of %d of its pieces were lost, so their steps run again", len(l))
 }
 
 // gatherParts takes up all the pieces' progress, which is then as if this attempt had run every step.
@@ -121,7 +109,7 @@ func (a *Attempt) gatherParts(ctx context.Context) error {
 		}
 	}
 	if lost != nil {
-		return GridFault(lost)
+		return ofGrid(lost)
 	}
 	a.first = 0
 	for _, s := range saves {
@@ -129,7 +117,7 @@ func (a *Attempt) gatherParts(ctx context.Context) error {
 			return fmt.Errorf("after the steps up to %d comes a part that starts at %d", a.next(), s.first)
 		}
 		a.done = append(a.done, s.done...)
-		if err := a.appendLogs(s); err != nil {
+		if err := s.appendLogs(a.stdout, a.stderr); err != nil {
 			return err
 		}
 	}
@@ -149,7 +137,7 @@ func (a *Attempt) loadPart(ctx context.Context, part *api.Part, began time.Time)
 	if errors.Is(err, checkpoint.ErrLost) {
 		return nil, nil //nolint:nilnil // see above
 	} else if errors.Is(err, checkpoint.ErrOutOfReach) {
-		return nil, GridFault(err)
+		return nil, ofGrid(err)
 	} else if err != nil {
 		return nil, err
 	}

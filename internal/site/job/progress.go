@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"errors"
-	"io"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -11,44 +10,6 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
 )
-
-// progress is all that a job or a piece has achieved.
-type progress struct {
-	first    int        // the step at which done starts
-	done     []finished // in step order, with no gaps
-	state    []file
-	ran      time.Duration // the programs' time, over all attempts
-	position time.Duration // of this progress; see pace
-	stale    []file        // earlier states, which a save in flight may still read
-}
-
-// finished is a run of the program to its end. It covers the steps from the end of the one before it.
-type finished struct {
-	End     int      `json:"end"`
-	Skipped *skipped `json:"skipped,omitempty"`
-	// Idle says whether its steps had no entries, so that the program was not run. An earlier release's save does not say.
-	Idle *bool `json:"idle,omitempty"`
-	// As of its end, for going back to it:
-	Printed [2]int64      `json:"printed"` // on stdout and stderr
-	Ran     time.Duration `json:"ran_ns"`
-
-	outputs []file
-}
-
-func (f finished) idle() bool {
-	if f.Idle == nil {
-		return len(f.outputs) == 0 && f.Skipped == nil
-	}
-	return *f.Idle
-}
-
-// next is the first step that is not finished.
-func (p *progress) next() int {
-	if len(p.done) == 0 {
-		return p.first
-	}
-	return p.done[len(p.done)-1].End
-}
 
 func (a *Attempt) finish(done finished) {
 	if a.giveBack(done.outputs) {
@@ -59,11 +20,6 @@ func (a *Attempt) finish(done finished) {
 	a.setState(nil)
 	a.span.finish(done.End)
 	a.fitPart(done.outputs)
-}
-
-func (a *Attempt) setState(state []file) {
-	a.stale = append(a.stale, a.state...)
-	a.state = state
 }
 
 // A restartPoint is the last moment from which the program could start again.
@@ -103,14 +59,14 @@ func (a *Attempt) save() {
 }
 
 func (a *Attempt) snapshot() *save {
-	return &save{progress: a.progress, probation: a.probation, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
+	return &save{progress: a.progress, sound: a.probation.wait, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
 }
 
 // saves reports whether the job has progress to keep, and somewhere to keep it.
 func (a *Attempt) saves() bool {
 	program := a.b.GetProgram()
 	beforeMerge := len(program.GetMerge()) > 0 && a.b.GetCheckpointCapability() != "" // an earlier release's leader gives none for that
-	return a.runner.cfg.Checkpoints != nil && !a.gathers() && (a.plan.steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
+	return a.runner.cfg.Checkpoints != nil && !a.plan.gathers() && (a.plan.steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
 }
 
 // resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh.
@@ -135,7 +91,7 @@ func (a *Attempt) resume(ctx context.Context) error {
 		err = found.confine(a.first, end, a.stdout.headMax)
 	}
 	if errors.Is(err, checkpoint.ErrOutOfReach) {
-		return GridFault(err)
+		return ofGrid(err)
 	}
 	if errors.Is(err, errDamaged) || errors.Is(err, parcel.ErrLocal) {
 		return err // the save is sound, and another machine can take it up
@@ -146,32 +102,21 @@ func (a *Attempt) resume(ctx context.Context) error {
 		}
 		return ctx.Err()
 	}
-	if err := a.appendLogs(found); err != nil {
+	if err := found.appendLogs(a.stdout, a.stderr); err != nil {
 		return err
 	}
 	a.progress = found.progress
-	a.meter.noteSave(a.progress, false)
+	a.meter.noteSave(a.ran, sizeOf(a.state), false, false)
 	// The loaded copy may be the last, or lie in a region that is about to go.
 	found.copyOf = &loaded.Version
 	a.saver.offer(found)
 	return nil
 }
 
-// appendLogs adds what a save had printed to the attempt's logs.
-func (a *Attempt) appendLogs(s *save) error {
-	for _, source := range s.logs {
-		log := a.stdout
-		if source.Name == "stderr" {
-			log = a.stderr
-		}
-		r, err := source.Open()
-		if err != nil {
-			return err
-		}
-		_, err = io.Copy(writerFunc(log.keep), r)
-		if err := errors.Join(err, r.Close()); err != nil {
-			return err
-		}
+func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saver {
+	cfg := saverConfig{binding: a.b, spool: a.spool, meter: a.meter, settings: a.runner.cfg.Settings, abort: abort}
+	if a.saves() {
+		cfg.keeper = a.runner.cfg.Checkpoints
 	}
-	return nil
+	return startSaver(ctx, cfg)
 }

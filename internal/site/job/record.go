@@ -29,12 +29,12 @@ type record struct {
 
 // startRecord begins the record of a run, which lasts until ctx ends.
 func (a *Attempt) startRecord(ctx context.Context) record {
-	return record{a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
+	return record{a, a.runner.disk.watch(ctx, a.box.Sandbox), new(time.Now())}
 }
 
 // spoilt returns why the run cannot be trusted, as far as that is known at little cost.
 func (r record) spoilt() error {
-	if err := cmp.Or(r.a.inputs.failure(), r.a.box.Outdated(folderLook)); err != nil || !r.diskFull() {
+	if err := cmp.Or(r.a.inputs.Failure(), r.a.box.Outdated(folderLook)); err != nil || !r.diskFull() {
 		return err
 	}
 	r.a.nextDiskCheck = time.Time{}
@@ -44,13 +44,13 @@ func (r record) spoilt() error {
 // check must pass before any of the run's work is taken.
 // After a signal not even a save is: a second may have cut it short, and the kernel merges signals, so they cannot be counted.
 func (r record) check() error {
-	r.a.runner.disk.look(r.a.box, true)
+	r.a.runner.disk.look(r.a.box.Sandbox, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	if err := cmp.Or(r.a.checkFiles(work), r.a.box.Outdated(0), r.spoilt()); err != nil {
 		return err
 	}
-	if r.a.signalled() {
+	if r.a.box.signalled() {
 		return errSignalled
 	}
 	return nil
@@ -66,10 +66,14 @@ type probation struct {
 
 // startProbation follows a run's end or a live save. It takes in those before.
 func (a *Attempt) startProbation() {
-	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || a.inputs.stay()
-	earlier, signalled, p := a.probation, a.signalled, &probation{over: make(chan struct{}), long: long}
+	var unread []*sharedFile
+	if a.inputs != nil {
+		unread = a.inputs.Unread()
+	}
+	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || len(unread) > 0
+	earlier, signalled, p := a.probation, a.box.signalled, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
-	reread := a.rereadLater()
+	reread := a.rereadLater(unread)
 	time.AfterFunc(sandbox.SignalSkew, func() {
 		if signalled() {
 			p.err = errSignalled
@@ -110,3 +114,24 @@ func (a *Attempt) blameSignal(err error) error {
 }
 
 var errDiskFull = fmt.Errorf("the machine's disk is full or failing, or was during the run: %w", syscall.ENOSPC)
+
+// checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
+func (a *Attempt) checkFiles(work time.Duration) error {
+	err := checkItems(a.held, a.bundle, func(g *guard) error { return g.check(work) })
+	return cmp.Or(err, intact(a.shown...), a.inputs.Check())
+}
+
+// rereadLater returns a function that fails if the bytes of the attempt's software, image or inputs have changed by now.
+// They stay on the machine until it has been called, which it must be once.
+func (a *Attempt) rereadLater(unread []*sharedFile) func() error {
+	held, bundle, now := holdAgain(a.held), a.bundle, time.Now()
+	a.runner.files.holdAgain(unread)
+	return func() error {
+		defer release(held)
+		for _, f := range unread {
+			defer a.runner.files.release(f)
+		}
+		read := func(g *guard) error { return g.readSince(now) }
+		return cmp.Or(checkShared(unread, read), checkItems(held, bundle, read))
+	}
+}

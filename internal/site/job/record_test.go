@@ -36,7 +36,7 @@ func (m *machine) runDisturbed(b *api.Binding, opts Options, disturb func(a *Att
 }
 
 // supervisorOf finds the parent of the program, which is the child of this process that has a child in the sandbox's folder.
-func supervisorOf(t testing.TB, box *sandbox.Sandbox) int {
+func supervisorOf(t testing.TB, box *cell) int {
 	work, _ := os.Stat(box.Work())
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	parent := func(pid int) int {
@@ -90,12 +90,12 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	m := newMachine(t)
 	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
-	a.saver, a.signalled = newSaver(t.Context(), a, abort), func() bool { return true }
+	a.saver, a.box = newSaver(t.Context(), a, abort), &cell{signalled: func() bool { return true }}
 	a.startProbation()
-	a.signalled = func() bool { return false }
+	a.box.signalled = func() bool { return false }
 	a.startProbation()
 	a.save()
-	<-a.saver.idle
+	a.saver.flush(t.Context())
 	if m.saved != nil || context.Cause(ctx) == nil {
 		t.Errorf("%d bytes were saved, and the attempt ended with %v", len(m.saved), context.Cause(ctx))
 	}

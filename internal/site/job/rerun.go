@@ -35,27 +35,21 @@ func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) 
 	}
 }
 
-// A program that leaves a held-up read in order to save looks just like one whose timer ended the read, so its save is lost.
-// It is then asked sooner, until a save falls between two hold-ups. If none does it is asked ever later, until it ends first.
-
-// mostLostSaves is how often in a row it is asked sooner.
-const mostLostSaves = 6
-
-var errSavesLost = errors.New("each time the program left a read that the caches had held up, so it is now asked to save less often")
-
-// lostSave reports whether the run answered our SIGTERM with a save that a read has spoilt.
-func (e ending) lostSave(err error) bool {
-	return errors.Is(err, stream.ErrGaveUp) && e.Terminated && e.ExitCode == exitSaved
+// warmAbandoned comes before work is done again, which would be held up too for as long as the caches lack those bytes.
+func (a *Attempt) warmAbandoned(ctx context.Context) error {
+	return a.waitFor(ctx, a.meter.warmAbandoned)
 }
 
-// shorten follows a lost save.
-func (a *Attempt) shorten(interval time.Duration) {
-	a.shortened = max(interval/2, a.saveEvery()>>mostLostSaves)
-}
-
-// lengthen follows a run that lost none.
-func (a *Attempt) lengthen(by time.Duration) {
-	if a.shortened += by; a.shortened >= a.saveEvery() {
-		a.shortened = 0
+// catchUp returns when no save is overdue. A step that was started only to be stopped might end first, and so might the next.
+func (a *Attempt) catchUp(ctx context.Context) error {
+	for due := a.saver.due(); !due.IsZero() && time.Now().After(due); due = a.saver.due() {
+		select {
+		case <-a.saver.news:
+		case <-a.opts.Notice.Given:
+			return reclaimed()
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	}
+	return nil
 }

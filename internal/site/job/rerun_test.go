@@ -153,8 +153,8 @@ until [ $asked ]; do sleep 0.01; done; echo $((n+1)) >new; mv new ckpt/n; sleep 
 			b.Program.SaveEveryS = 10
 			a := m.runner.NewAttempt(b, Options{})
 			m.finish(a).gives(map[string]string{"out": "2\n"})
-			if c.slow != (a.startup >= 2*time.Second) {
-				t.Errorf("its start is taken to last %s", a.startup)
+			if c.slow != (a.pace.Startup >= 2*time.Second) {
+				t.Errorf("its start is taken to last %s", a.pace.Startup)
 			}
 		})
 	}
@@ -169,9 +169,9 @@ trap : USR1; echo >&2; sleep 8.2; echo >new; mv new ckpt/n; sleep 600`)
 	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
 		return len(p), os.WriteFile(a.box.Inputs()+"/timed", nil, 0o644)
 	})})
-	a.barren = barrenRuns
-	if m.finish(a).gives(map[string]string{"out": "\n"}); a.startup < 4*time.Second {
-		t.Errorf("its start is taken to last %s", a.startup)
+	a.pace.Barren = barrenRuns
+	if m.finish(a).gives(map[string]string{"out": "\n"}); a.pace.Startup < 4*time.Second {
+		t.Errorf("its start is taken to last %s", a.pace.Startup)
 	}
 }
 

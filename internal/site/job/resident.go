@@ -24,9 +24,8 @@ const pipesDir = "steps"
 // A resident is a program that stays up from step to step. It writes a line to one named pipe to ask
 // for a step, which also says that it has finished the one before, and reads the step from another.
 type resident struct {
-	box            *sandbox.Sandbox
-	signalled      func() bool // since before its start
-	endReads       func()      // of the last attempt that it served; may be nil
+	box            *cell
+	endReads       func() // of the last attempt that it served; may be nil
 	asks, steps    *os.File
 	stdout, stderr outputSwitch
 	kill           context.CancelFunc
@@ -42,7 +41,7 @@ type resident struct {
 }
 
 // startResident runs cmd in the sandbox until it ends or is stopped.
-func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandbox.Command) (sandbox.Command, error)) (*resident, error) {
+func startResident(box *cell, cmd sandbox.Command, inImage func(sandbox.Command) (sandbox.Command, error)) (*resident, error) {
 	r := &resident{box: box, steering: make(chan sandbox.Steer), asked: make(chan struct{}), ended: make(chan struct{})}
 	dir := filepath.Join(box.Inputs(), pipesDir)
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
@@ -76,7 +75,7 @@ func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandb
 }
 
 // makePipe holds a new named pipe open at both ends, so the program may open and close it as often as it likes.
-func makePipe(box *sandbox.Sandbox, path string) (*os.File, error) {
+func makePipe(box *cell, path string) (*os.File, error) {
 	if err := cmp.Or(unix.Mkfifo(path, 0o600), os.Chmod(path, 0o600), box.Give(path)); err != nil {
 		return nil, fmt.Errorf("make a named pipe for --stay-up: %w", err)
 	}

@@ -18,11 +18,9 @@ import (
 // ending is how a run of the program ended by itself.
 type ending struct {
 	sandbox.Result
-	afterSignal time.Duration  // how long it ran on after our SIGTERM
-	cutShort    syscall.Signal // the signal of ours that may have ended it before its work was done
-	liveSaves   int
-	position    time.Duration // see pace
-	lastWords   string        // the last line on its stderr
+	runSummary
+	cutShort  syscall.Signal // the signal of ours that may have ended it before its work was done
+	lastWords string         // the last line on its stderr
 }
 
 // code is the exit code as a shell would give it.
@@ -80,7 +78,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
-	if a.signalled() {
+	if a.box.signalled() {
 		return ending{}, errSignalled
 	}
 	record := a.startRecord(ctx)
@@ -89,19 +87,19 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		return ending{}, err
 	}
 	defer w.live.close()
-	defer a.inputs.beginReads(kill)()
+	defer a.inputs.Begin(kill)()
 	defer func() {
 		if !a.resident.up() {
-			a.inputs.endReads()
+			a.inputs.End()
 		}
 	}()
-	a.inputs.stopAt(w.until)
+	a.stopped = a.inputs.StopAt(w.pace.Until()) || a.stopped
 	before := a.stderr.mark().written
-	until := w.until
+	until := w.pace.Until()
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		if err := w.loop(ctx); err != nil {
-			kill(cmp.Or(a.inputs.failure(), err)) // a spoilt run is not to blame for what it went on to do
+			kill(cmp.Or(a.inputs.Failure(), err)) // a spoilt run is not to blame for what it went on to do
 		}
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
@@ -111,17 +109,14 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	})
 	close(w.done)
 	watching.Wait()
-	a.inputs.settle(ctx)
+	a.inputs.Settle(ctx)
 	a.meter.ran(result)
-	end := ending{Result: result, afterSignal: w.afterSignal, position: w.reached(), lastWords: a.stderr.lastLine(before)}
+	end := ending{Result: result, runSummary: w.pace.End(), lastWords: a.stderr.lastLine(before)}
 	if result.Terminated {
 		end.cutShort = syscall.SIGTERM
 	}
-	if w.live != nil {
-		end.liveSaves = w.live.taken
-		if w.signalled && result.Signal == w.live.signal {
-			end.cutShort = result.Signal
-		}
+	if end.Signalled && result.Signal == w.signal {
+		end.cutShort = result.Signal
 	}
 	a.startProbation()
 	if ctx.Err() != nil {

@@ -7,25 +7,18 @@ package job
 
 import (
 	"cmp"
-	"context"
 	"os"
 	"path/filepath"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/checkpoint"
-	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/entries"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
-// Checkpoints keeps progress away from this machine, as checkpoint.Client does.
-type Checkpoints interface {
-	Warm(ctx context.Context, id *api.AttemptID)
-	Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error
-	Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*checkpoint.Loaded, error)
-}
+// Checkpoints keeps progress away from this machine.
+type Checkpoints = keeper
 
 // Config is what all attempts on a machine share.
 type Config struct {
@@ -68,6 +61,7 @@ type Runner struct {
 	files    *sharedFiles
 	counter  entries.Counter
 	sizers   sizers
+	boxes    *boxes
 	parking  parking
 }
 
@@ -79,7 +73,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, answerTime), cmp.Or(cfg.MountTime, 30*time.Second)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
 	r.streams.Slack = cfg.StreamSlack
-	r.parking.boxes, r.parking.software = cfg.Sandboxes, r.software
+	r.boxes = newBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
 	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
 	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))
 }
@@ -92,4 +86,33 @@ func (r *Runner) Close() {
 	r.parking.close()
 	r.files.close()
 	r.streams.Close()
+}
+
+// Explain sets report's outcome, exit code and reason from the error that ended its attempt.
+func Explain(report *api.Report, err error) { explain(report, err) }
+
+// GridFault marks err as never the job's own, however often the job meets it.
+func GridFault(err error) error { return ofGrid(err) }
+
+// FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
+func FirstCommand(b *api.Binding) ([]string, error) {
+	p := newPlan(b)
+	if p.steps() == 0 {
+		return p.words, nil
+	}
+	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
+}
+
+// OptionalMounts is all that jobs may have shown to them beyond the pilot's mounts, given its repositories' folders and its Apptainer, if any.
+func OptionalMounts(cvmfs map[string]string, apptainer string) map[string]string {
+	mounts := map[string]string{}
+	for repo, dir := range cvmfs {
+		mounts[CVMFSRoot+repo] = dir
+	}
+	if apptainer != "" {
+		for _, path := range apptainerFiles(apptainer, homes()) {
+			mounts[path] = path
+		}
+	}
+	return mounts
 }

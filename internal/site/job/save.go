@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,8 +26,8 @@ import (
 type save struct {
 	progress
 	logs []parcel.Source
-	// probation is that of the last run whose outputs it holds.
-	probation *probation
+	// sound returns once it is known whether the work that it holds may leave the machine. It is nil for a save that was loaded.
+	sound func(context.Context) error
 	// copyOf is set for a save that was loaded. It is stored again under its old number,
 	// so that it hides no later save of an attempt that has yet to hear of its successor.
 	copyOf *checkpoint.Version
@@ -198,6 +199,25 @@ func (s *save) confine(first, end int, logHead int64) error {
 				io.Reader
 				io.Closer
 			}{io.MultiReader(io.LimitReader(r, length), strings.NewReader(tail)), r}, err
+		}
+	}
+	return nil
+}
+
+// appendLogs adds what a save had printed to an attempt's logs.
+func (s *save) appendLogs(stdout, stderr *log) error {
+	for _, source := range s.logs {
+		to := stdout
+		if source.Name == "stderr" {
+			to = stderr
+		}
+		r, err := source.Open()
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(writerFunc(to.keep), r)
+		if err := errors.Join(err, r.Close()); err != nil {
+			return err
 		}
 	}
 	return nil

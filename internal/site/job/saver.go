@@ -18,10 +18,9 @@ import (
 // saver sends checkpoints while the job goes on. Each holds all progress, so of
 // those that wait only the newest is sent.
 type saver struct {
-	a      *Attempt
+	saverConfig
 	ctx    context.Context
 	cancel context.CancelFunc
-	abort  func(error) // ends the attempt
 	warmed bool
 	last   *parcel.Parcel // only the sender touches it
 
@@ -38,8 +37,19 @@ type saver struct {
 	failing time.Time     // since when no cache has taken a save
 }
 
-func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saver {
-	s := &saver{a: a, abort: abort, news: make(chan struct{}, 1)}
+// saverConfig is what a saver needs of its attempt.
+type saverConfig struct {
+	binding  *api.Binding
+	keeper   keeper // nil if nothing is saved
+	spool    *spool
+	meter    *meter
+	settings func() *api.Settings
+	abort    func(error) // ends the attempt
+}
+
+// startSaver returns a saver that works until ctx ends or it is stopped.
+func startSaver(ctx context.Context, cfg saverConfig) *saver {
+	s := &saver{saverConfig: cfg, news: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
@@ -47,15 +57,16 @@ func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saver {
 // warm connects to the job's caches. It is called once the first inputs are there, which
 // are more urgent, and jobs that started together then share connections.
 func (s *saver) warm() {
-	if s.a.saves() && !s.warmed {
+	if s.keeper != nil && !s.warmed {
 		s.warmed = true
-		go s.a.runner.cfg.Checkpoints.Warm(s.ctx, s.a.b.GetId())
+		go s.keeper.Warm(s.ctx, s.binding.GetId())
 	}
 }
 
+// offer has a save sent, in place of any that waits.
 func (s *saver) offer(next *save) {
-	if !s.a.saves() {
-		s.a.spool.drop(next.stale)
+	if s.keeper == nil {
+		s.spool.drop(next.stale)
 		s.forgo(next.position)
 		return
 	}
@@ -103,12 +114,14 @@ func (s *saver) send() {
 	const mostFailures = 10 // of a save that the job does not wait for; the next may have better luck
 	failures := 0
 	for current := s.next(nil); current != nil; current = s.next(current) {
-		if err := current.probation.wait(s.ctx); err != nil {
-			s.abort(err) // every later save holds the same work
-			current = nil
-			continue
+		if current.copyOf == nil {
+			if err := current.sound(s.ctx); err != nil {
+				s.abort(err) // every later save holds the same work
+				current = nil
+				continue
+			}
 		}
-		s.a.spool.drop(current.stale)
+		s.spool.drop(current.stale)
 		current.stale = nil
 		began := time.Now()
 		hopeless, err := s.try(current)
@@ -116,13 +129,13 @@ func (s *saver) send() {
 		failures++
 		switch {
 		case err == nil:
-			s.a.meter.noteSave(current.progress, true)
+			s.meter.noteSave(current.ran, sizeOf(current.state), true, current.position > 0)
 			if current.copyOf == nil {
-				s.a.meter.noteSerial(s.serial)
+				s.meter.noteSerial(s.serial)
 			}
 			current, failures = nil, 0
 		case hopeless, failures >= mostFailures && !awaited:
-			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
+			slog.Warn("a checkpoint was not saved", "attempt", s.binding.GetId(), "error", err)
 			current, failures = nil, 0
 		default:
 			_ = dial.Pause(s.ctx, failures, s.lease()/4) // next sees the end of ctx
@@ -142,13 +155,13 @@ func (s *saver) try(current *save) (hopeless bool, err error) {
 		return !ours || errors.Is(err, errDamaged), err
 	}
 	if _, filesSuffice := describe(current.state); !filesSuffice { // before it is sent, since a cache may keep it without an answer
-		s.a.meter.noteNewFormat()
+		s.meter.noteNewFormat()
 	}
-	id, serial := s.a.b.GetId(), s.serial
+	id, serial := s.binding.GetId(), s.serial
 	if v := current.copyOf; v != nil {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt}, v.Serial
 	}
-	err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), id, serial, p)
+	err = s.keeper.Save(s.ctx, s.binding.GetCheckpointCapability(), id, serial, p)
 	return errors.Is(err, checkpoint.ErrTooLarge), err
 }
 
@@ -165,7 +178,7 @@ func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) (aw
 	if err != nil && !hopeless && !s.cutOff && time.Since(s.failing) < checkpoint.WaitLeases*s.lease() {
 		return true
 	}
-	s.a.meter.noteUnsaved(err)
+	s.meter.noteUnsaved(err)
 	s.cutOff, s.sentSince = err != nil, time.Time{}
 	if s.cutOff && s.waiting != nil {
 		sent = s.waiting
@@ -197,15 +210,13 @@ func (s *saver) settle(position time.Duration) {
 	}
 }
 
-func (s *saver) lease() time.Duration { return api.Duration(s.a.runner.cfg.Settings().GetLeaseS()) }
+func (s *saver) lease() time.Duration { return api.Duration(s.settings().GetLeaseS()) }
 
-// flush waits for the last save, as long as a notice allows and at most a lease.
-func (s *saver) flush(notice Notice) {
+// flush waits for the last save, until ctx ends and for at most a lease.
+func (s *saver) flush(ctx context.Context) {
 	if s.idle == nil {
 		return
 	}
-	ctx, cancel := notice.Before(s.ctx, 0.1)
-	defer cancel(nil)
 	select {
 	case <-s.idle:
 	case <-ctx.Done():
@@ -213,9 +224,36 @@ func (s *saver) flush(notice Notice) {
 	}
 }
 
+// stop returns once nothing is being sent.
 func (s *saver) stop() {
 	s.cancel()
 	if s.idle != nil {
 		<-s.idle
 	}
+}
+
+// A finished step is a save only once a cache has it. The next step starts at once, so that a prompt save costs nothing,
+// but work goes on for only a grace past the end of the oldest step that is not stored. A reclaim then costs
+// at most one step and that grace, however slow the caches are.
+
+// gracesPerLease makes that grace 7.5 s by default, which outlasts passing over a silent cache.
+const gracesPerLease = 8
+
+// due is when the program must stop unless a save has been stored. It is zero if none is awaited,
+// and for a program that saves its own state, whose pace sees to that.
+func (s *saver) due() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	since := cmp.Or(s.sentSince, s.waitingSince)
+	if since.IsZero() || s.cutOff || s.binding.GetProgram().GetCheckpoint() != "" {
+		return time.Time{}
+	}
+	return since.Add(s.lease() / gracesPerLease)
+}
+
+// keeper keeps progress away from this machine, as checkpoint.Client does.
+type keeper interface {
+	Warm(ctx context.Context, id *api.AttemptID)
+	Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error
+	Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*checkpoint.Loaded, error)
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -80,96 +79,6 @@ func (s sentFiles) move(from, to string) error {
 			return err
 		}
 		s[name] = then
-	}
-	return nil
-}
-
-// workingCopy is a user's sent files, between two steps.
-type workingCopy struct {
-	user  string
-	dir   string
-	files sentFiles
-	size  int64
-}
-
-// keepSent takes the sent files out of a sandbox in which no program is running. The caller must not use files again.
-func (s *software) keepSent(box *sandbox.Sandbox, user string, files sentFiles) {
-	if !files.fromTree() {
-		return
-	}
-	c, err := s.takeOut(box, user, files)
-	if err == nil {
-		c.files, err = prune(c.dir, files)
-	}
-	dropped := []*workingCopy{c}
-	if err == nil { // or else the next job makes another
-		c.size = c.files.diskUsed()
-		dropped = s.keepCopy(c)
-	}
-	for _, old := range dropped {
-		_ = sandbox.RemoveAll(old.dir) // the pilot's exit removes what is left
-	}
-}
-
-// takeOut moves sent files to a folder of their own. After an error, that folder has only some of them.
-func (s *software) takeOut(box *sandbox.Sandbox, user string, files sentFiles) (*workingCopy, error) {
-	s.mu.Lock()
-	c := &workingCopy{user: user, dir: s.newDir(), files: files}
-	s.mu.Unlock()
-	if err := os.Mkdir(c.dir, 0o700); err != nil {
-		return c, err
-	}
-	if err := files.dateChanges(box); err != nil {
-		return c, err
-	}
-	return c, files.move(box.Work(), c.dir)
-}
-
-// keepCopy returns the copies that no longer fit. The newest always does.
-func (s *software) keepCopy(c *workingCopy) (dropped []*workingCopy) {
-	const mostCopies = 1000
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.copies = append(s.copies, c)
-	var size int64
-	for _, other := range s.copies {
-		size += other.size
-	}
-	for len(s.copies) > 1 && (size > s.limit || len(s.copies) > mostCopies) {
-		dropped, size, s.copies = append(dropped, s.copies[0]), size-s.copies[0].size, s.copies[1:]
-	}
-	return dropped
-}
-
-// dropCopies follows damage to a tree, from which any of them may have been made.
-func (s *software) dropCopies() {
-	s.mu.Lock()
-	dropped := s.copies
-	s.copies = nil
-	s.mu.Unlock()
-	for _, c := range dropped {
-		_ = sandbox.RemoveAll(c.dir) // the pilot's exit removes what is left
-	}
-}
-
-// takeCopy removes the user's newest copy that has most of a tree, if there is one.
-func (s *software) takeCopy(user string, tree *filetree.Tree) *workingCopy {
-	const probes = 64
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for i, c := range slices.Backward(s.copies) {
-		var has, all int64
-		for at := 0; c.user == user && at < len(tree.Files); at += len(tree.Files)/probes + 1 {
-			f := tree.Files[at]
-			all += f.Size
-			if c.files[f.Name].key == f.Key {
-				has += f.Size
-			}
-		}
-		if c.user == user && 2*has >= all {
-			s.copies = slices.Delete(s.copies, i, i+1)
-			return c
-		}
 	}
 	return nil
 }
@@ -258,42 +167,16 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 	return errors.Join(err, to.Chmod(f.Mode()), execfile.Close(to, f.Executable()), os.Chtimes(name, f.Modified, f.Modified), tree.Check(f))
 }
 
-// putSent empties the sandbox, and puts in what was sent.
-func (a *Attempt) putSent() (err error) {
-	var own *workingCopy
-	if a.sent.fromTree() {
-		own, _ = a.runner.software.takeOut(a.box, a.b.GetUser(), a.sent) // what it lacks is copied again
+// recognise lets a sent file that has come back with a state count as untouched again.
+func (s sentFiles) recognise(w workdir, name string) error {
+	info, err := w.Lstat(name)
+	if err == nil {
+		s[name] = sentFile{FileInfo: info, key: s[name].key, sum: s[name].sum, restored: true}
 	}
-	a.sent = nil
-	if err := a.box.Clear(); err != nil || a.bundle == nil {
-		if own != nil {
-			return errors.Join(err, sandbox.RemoveAll(own.dir))
-		}
-		return err
-	}
-	if tree := a.bundle.tree; tree != nil {
-		if own == nil {
-			own = a.runner.software.takeCopy(a.b.GetUser(), tree)
-		}
-		a.sent, err = lend(context.Background(), a.box, tree, own)
-		if err = cmp.Or(err, a.bundle.guard.check(0)); errors.Is(err, filetree.ErrDamaged) {
-			a.sent = nil // or a later job would take the copy for sound
-			a.bundle.spoil()
-			a.runner.software.dropCopies()
-		}
-		return cmp.Or(err, a.sent.noteSums(a.box))
-	}
-	work, err := openWork(a.box)
-	if err != nil {
-		return err
-	}
-	defer work.Close()
-	a.sent, err = work.unpack(a.bundle.path)
-	return cmp.Or(intact(a.bundle.stamp), err, a.sent.noteSums(a.box))
+	return err
 }
 
-// keepSent keeps the sent files that are in the attempt's sandbox, in which no program may be running.
-func (a *Attempt) keepSent() {
-	a.runner.software.keepSent(a.box, a.b.GetUser(), a.sent)
-	a.sent = nil
+// asSent reports whether a file is untouched, has kept its mode, and did not come from a save.
+func (s sentFiles) asSent(name string, now fs.FileInfo) bool {
+	return s.untouched(name, now) && now.Mode() == s[name].Mode() && !s[name].restored
 }

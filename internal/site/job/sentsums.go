@@ -7,8 +7,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-
-	"example.org/tess/internal/site/sandbox"
 )
 
 // Sent files are judged by their dates, but on tmpfs a write through a memory map may change none.
@@ -33,22 +31,22 @@ func sumOf(work workdir, name string, seed maphash.Seed, buffer []byte) (fileSum
 }
 
 // eachUndated calls do for each file that looks untouched, if that is no proof in this sandbox.
-func (s sentFiles) eachUndated(box *sandbox.Sandbox, do func(work workdir, name string, f sentFile, buffer []byte) error) error {
-	if len(s) == 0 || box.DatesEveryWrite() {
+func (b *cell) eachUndated(do func(work workdir, name string, f sentFile, buffer []byte) error) error {
+	if len(b.sent) == 0 || b.DatesEveryWrite() {
 		return nil
 	}
-	work, err := openWork(box)
+	work, err := b.openWork()
 	if err != nil {
 		return err
 	}
 	defer work.Close()
 	buffer := make([]byte, 64<<10)
-	for name, f := range s {
+	for name, f := range b.sent {
 		if f.Mode()&fs.ModeType != 0 {
 			continue
 		}
 		now, err := work.Lstat(name)
-		if err == nil && s.untouched(name, now) {
+		if err == nil && b.sent.untouched(name, now) {
 			err = do(work, name, f, buffer)
 		} else if !machineFault(err) {
 			continue
@@ -61,19 +59,19 @@ func (s sentFiles) eachUndated(box *sandbox.Sandbox, do func(work workdir, name 
 }
 
 // noteSums follows the putting in of files.
-func (s sentFiles) noteSums(box *sandbox.Sandbox) error {
-	return s.eachUndated(box, func(work workdir, name string, f sentFile, buffer []byte) (err error) {
+func (b *cell) noteSums() error {
+	return b.eachUndated(func(work workdir, name string, f sentFile, buffer []byte) (err error) {
 		if f.sum == (fileSum{}) {
 			f.sum, err = sumOf(work, name, maphash.MakeSeed(), buffer)
-			s[name] = f
+			b.sent[name] = f
 		}
 		return err
 	})
 }
 
 // dateChanges comes before any use of untouched or pristine on files that a program has had.
-func (s sentFiles) dateChanges(box *sandbox.Sandbox) error {
-	return s.eachUndated(box, func(work workdir, name string, f sentFile, buffer []byte) error {
+func (b *cell) dateChanges() error {
+	return b.eachUndated(func(work workdir, name string, f sentFile, buffer []byte) error {
 		if f.sum != (fileSum{}) {
 			if now, err := sumOf(work, name, f.sum.seed, buffer); machineFault(err) || err == nil && now == f.sum {
 				return err

@@ -37,7 +37,7 @@ type fileKey struct {
 	id      uint64
 	path    string
 	size    int64
-	owner   *Attempt // set if no other attempt may see the copy
+	owner   any // set if no other attempt may see the copy
 }
 
 type sharedFile struct {
@@ -61,7 +61,7 @@ func newSharedFiles(dir string, disk int64, keep time.Duration) *sharedFiles {
 
 // hold returns the machine's copy of a file, which the caller must release. If there is none it reports
 // that it has started fill, which goes on for as long as anyone holds the file.
-func (s *sharedFiles) hold(file *api.File, owner *Attempt, fill filler) (f *sharedFile, fetches bool) {
+func (s *sharedFiles) hold(file *api.File, owner any, fill filler) (f *sharedFile, fetches bool) {
 	key := fileKey{string(file.GetHash()), file.GetRestore(), file.GetId(), file.GetPath(), file.GetSize(), owner}
 	var ctx context.Context
 	s.change(func() []*sharedFile {
@@ -150,7 +150,7 @@ func (f *sharedFile) link(path string) (stamp, error) {
 	}
 	// Some file systems have no links between folders.
 	return download(path, func(w io.Writer) error {
-		r, err := file{stamp: f.stamp}.open()
+		r, err := f.stamp.open()
 		if err != nil {
 			return err
 		}

@@ -3,16 +3,20 @@ package job
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // A look at a network's folder never returns while its server hangs, and --time counts only the program.
 // So what comes before a program's start is done in a goroutine that the attempt can leave behind.
 
-var errSilent = errors.New("a file system of this machine does not answer")
+const errSilent = hostError("a file system of this machine does not answer")
 
 // silences notes the looks that were left behind, so that later jobs do not each wait as long and leave another.
 type silences struct {
@@ -88,4 +92,10 @@ func unlessSilent[T any](a *Attempt, what string, look func() (T, error), undo f
 		silent.clear(what)
 	}()
 	return none, why
+}
+
+// buildBox returns a sandbox that is ready to run programs.
+func (a *Attempt) buildBox(t sandbox.Tenant) (*cell, error) {
+	folders := slices.Concat([]string{"each --mount"}, slices.Sorted(maps.Values(t.Mounts)), slices.Sorted(maps.Keys(t.Software)))
+	return unlessSilent(a, "a sandbox that shows "+strings.Join(folders, ", "), func() (*cell, error) { return a.runner.boxes.acquire(t) }, (*cell).discard)
 }

@@ -2,7 +2,6 @@ package job
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -41,7 +40,7 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
 		a.stdout.truncate(a.done[len(a.done)-1].Printed[0])
 	}
 	fmt.Fprintln(a.stderr, "tess: left out", a.plan.during(step, err))
-	return finished{End: done.End, Skipped: &skipped{Inputs: a.plan.paths(step), Reason: brief(err.Error())}}, nil
+	return finished{End: done.End, Skipped: &leftOut{Inputs: a.plan.paths(step), Reason: brief(err.Error())}}, nil
 }
 
 func (a *Attempt) maySkip(ctx context.Context, err error) bool {
@@ -114,31 +113,6 @@ func (a *Attempt) failsUpTo(ctx context.Context, step int) int {
 func (a *Attempt) passOn(end int, err error) error {
 	a.span.fail(end)
 	return failf(api.Outcome_OUTCOME_SYSTEM_FAULT, "%v; another machine is to confirm that", err)
-}
-
-func outcomeOf(err error) api.Outcome {
-	if f, ok := errors.AsType[*failure](err); ok {
-		return f.outcome
-	}
-	return api.Outcome_OUTCOME_SYSTEM_FAULT
-}
-
-// skipped says why a run was left out.
-type skipped struct {
-	Inputs []string `json:"inputs"`
-	Reason string   `json:"reason"`
-}
-
-// skipped lists the runs that were left out.
-func (p *progress) skipped() (list []*api.Skipped) {
-	step := p.first
-	for _, done := range p.done {
-		if s := done.Skipped; s != nil {
-			list = append(list, &api.Skipped{Step: uint32(step), EndStep: uint32(done.End), Inputs: s.Inputs, Reason: s.Reason})
-		}
-		step = done.End
-	}
-	return list
 }
 
 // leftOut is skipped, for a report. Where a job is cut, steps with no entries may fall in runs of their own. If the program

@@ -27,8 +27,7 @@ type software struct {
 
 	mu     sync.Mutex
 	items  map[string]*item
-	unused []*item        // oldest first
-	copies []*workingCopy // oldest first
+	unused []*item // oldest first
 	serial int
 }
 

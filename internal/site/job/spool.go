@@ -12,8 +12,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/syntax/units"
 )
 
 const (
@@ -36,11 +38,7 @@ func (f file) open() (io.ReadCloser, error) {
 	if f.path == "" {
 		return io.NopCloser(bytes.NewReader(f.data)), nil
 	}
-	r, err := os.Open(f.path)
-	if err != nil {
-		return nil, err
-	}
-	return stampedReader{r, f.stamp}, nil
+	return f.stamp.open()
 }
 
 // place makes the file appear at path, for programs to read.
@@ -54,7 +52,7 @@ func (f file) place(path string) (placed stamp, err error) {
 			return err
 		})
 	} else {
-		placed, err = stamp{path, f.size, f.modified}, os.Link(f.path, path)
+		placed, err = stamp{path: path, size: f.size, modified: f.modified}, os.Link(f.path, path)
 	}
 	if err != nil {
 		return placed, err
@@ -115,7 +113,8 @@ func sameBytes(a, b file) (bool, error) {
 
 // spool is an attempt's own directory, made when first needed. It is safe for concurrent use.
 type spool struct {
-	dir string
+	dir      string
+	settings func() *api.Settings // the grid's current limits
 
 	mu     sync.Mutex
 	names  int
@@ -192,4 +191,20 @@ func (s *spool) remove() {
 	if s.names > 0 {
 		_ = sandbox.RemoveAll(s.dir) // the pilot's exit removes what is left
 	}
+}
+
+// checkSize refuses files that could not be kept, before any time goes into hashing them.
+func (s *spool) checkSize(size int64) error {
+	if limit := s.settings().GetMaxOutputBytes(); limit > 0 && size > limit {
+		return blame("there is %s to keep, and the grid allows a job %s: split the work into more jobs", units.Size(size).Human(), units.Size(limit).Human())
+	}
+	return nil
+}
+
+// sizeOf adds up the files' bytes.
+func sizeOf(files []file) (size int64) {
+	for _, f := range files {
+		size += f.size
+	}
+	return size
 }

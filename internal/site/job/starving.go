@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/stream"
 )
 
 // patience is how long a read may get nothing before the slot is given up. Waiting is cheaper than doing more work than that again.
@@ -50,8 +51,6 @@ func (m *meter) readOr(ctx context.Context, starved error, w io.Writer, read fun
 	return err
 }
 
-var errNoSoftware = failf(api.Outcome_OUTCOME_STOPPED, api.NoSoftwareReason)
-
 // softwareSource is the source of sent files, images and software. Its reads are not counted.
 type softwareSource struct{ m *meter }
 
@@ -60,3 +59,6 @@ func (s softwareSource) Copy(ctx context.Context, w io.Writer, in *api.Input, of
 		return s.m.source.Copy(ctx, w, in, offset, length)
 	})
 }
+
+// software returns that source.
+func (m *meter) software() stream.Source { return softwareSource{m} }

@@ -44,13 +44,13 @@ func TestAJobGivesUpItsSlotOnlyIfWaitingCostsMore(t *testing.T) {
 		"it has yielded before": {gap: 1000 * m},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			meter := &meter{source: dripping{c.gap}, start: time.Now(), yieldAfter: c.yieldAfter}
+			meter := newMeter(dripping{c.gap}, c.yieldAfter)
 			time.Sleep(c.worked)
-			meter.noteSave(progress{}, c.saved)
+			meter.noteSave(0, 0, c.saved, false)
 			report := &api.Report{}
 			reader := writerFunc(func(p []byte) (int, error) { time.Sleep(c.reader); return len(p), nil })
 			if err := meter.Copy(t.Context(), reader, &api.Input{}, 0, 3); err != nil {
-				Explain(report, err)
+				explain(report, err)
 			}
 			if (&api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}).Starved() != c.yields || !c.yields && report.GetReason() != "" {
 				t.Errorf("%s: got %v", name, report)
@@ -80,7 +80,7 @@ func TestJobsWhoseSentFilesDoNotComeGiveUpTheirSlotsTogether(t *testing.T) {
 				jobs.Go(func() {
 					report := &api.Report{}
 					if err := r.NewAttempt(b, Options{}).bringSoftware(t.Context(), &sandbox.Tenant{}); err != nil {
-						Explain(report, err)
+						explain(report, err)
 					}
 					ended := &api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}
 					if ended.GotNoSoftware() != c.yields || ended.Starved() || !c.yields && ended.GetReason() != "" || c.yields && time.Since(began) != c.yieldAfter {

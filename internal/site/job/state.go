@@ -57,14 +57,14 @@ type stateLister struct {
 }
 
 // listState takes what is at the checkpoint's path, in name order. What its links lead to in the working directory comes with it.
-func (a *Attempt) listState() ([]file, error) {
-	g, err := a.newGathering()
+func (s *spool) listState(box *cell, at string) ([]file, error) {
+	g, err := s.newGathering(box)
 	if err != nil {
 		return nil, err
 	}
 	defer g.close()
 	l := &stateLister{gathering: g, whole: map[string]bool{}, inodes: map[uint64]string{}, broken: map[string]bool{}}
-	at := path.Clean(a.b.GetProgram().GetCheckpoint())
+	at = path.Clean(at)
 	if _, err := l.view.Stat(at); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -138,7 +138,7 @@ func (l *stateLister) takeAll(at string, info fs.FileInfo, behindLink bool) erro
 	case info.Mode()&fs.ModeSymlink != 0:
 		l.links = append(l.links, at)
 		return nil
-	case behindLink && l.sent.untouched(at, info) && info.Mode() == l.sent[at].Mode() && !l.sent[at].restored, l.whole[at]:
+	case behindLink && l.sent.asSent(at, info), l.whole[at]:
 		return nil
 	}
 	if err := l.take(at, info); err != nil || !info.IsDir() {
@@ -179,7 +179,7 @@ func (l *stateLister) take(at string, info fs.FileInfo) error {
 		if err != nil {
 			return l.unreadable(at, err)
 		}
-		rest, inWork := strings.CutPrefix(target+"/", l.work.box.Inside(l.work.Name())+"/")
+		rest, inWork := strings.CutPrefix(target+"/", l.work.inside()+"/")
 		if s.Target, s.InWork = []byte(target), inWork; inWork {
 			s.Target = []byte(strings.TrimSuffix("/"+rest, "/"))
 		}
@@ -198,14 +198,18 @@ func (l *stateLister) take(at string, info fs.FileInfo) error {
 }
 
 // restore puts a program's saved state at the path where it keeps it, in place of any that was sent.
-func (w workdir) restore(at string, state []file) error {
+func restore(box *cell, at string, state []file) error {
+	w, err := box.openWork()
+	if err != nil {
+		return err
+	}
+	defer w.Close()
 	at = path.Clean(at)
 	if len(state) == 0 {
 		return badName("--checkpoint", at, w.mkdirs(path.Dir(at)))
 	}
-	var err error
 	if at == "." {
-		err = w.box.ClearWork()
+		err = box.ClearWork()
 	} else if err = w.RemoveAll(at); errors.Is(err, syscall.ENOTDIR) {
 		err = nil // what is in the way goes below
 	}
@@ -214,7 +218,7 @@ func (w workdir) restore(at string, state []file) error {
 	}
 	// In name order a folder is there before what it holds, and nothing is written through a link of the state's.
 	for _, f := range state {
-		if err := w.put(f); err != nil {
+		if err := put(w, f); err != nil {
 			return err
 		}
 	}
@@ -227,30 +231,22 @@ func (w workdir) restore(at string, state []file) error {
 	}
 	// A folder gets its mode and date once all in it is done.
 	for _, f := range slices.Backward(state) {
-		if err := w.reshape(f.name, f.shape); err != nil {
+		if err := reshape(w, f.name, f.shape); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// recognise lets the sent files that have come back with a state count as untouched again.
-func (s sentFiles) recognise(w workdir, state []file) error {
 	for _, f := range state {
-		if f.shape == nil || !f.shape.Sent || !s.has(f.name) {
-			continue
+		if f.shape != nil && f.shape.Sent && box.sent.has(f.name) {
+			if err := box.sent.recognise(w, f.name); err != nil {
+				return err
+			}
 		}
-		info, err := w.Lstat(f.name)
-		if err != nil {
-			return err
-		}
-		s[f.name] = sentFile{FileInfo: info, key: s[f.name].key, sum: s[f.name].sum, restored: true}
 	}
 	return nil
 }
 
 // put makes one piece of state, in place of whatever else has its name.
-func (w workdir) put(f file) error {
+func put(w workdir, f file) error {
 	folder := f.shape != nil && f.shape.Mode.IsDir()
 	if old, err := w.Lstat(f.name); err == nil && (!folder || !old.IsDir()) {
 		if err := w.RemoveAll(f.name); err != nil {
@@ -265,7 +261,7 @@ func (w workdir) put(f file) error {
 	case !f.shape.hasBytes():
 		target := string(f.shape.Target)
 		if f.shape.InWork {
-			target = w.box.Inside(w.Name()) + target
+			target = w.inside() + target
 		}
 		if err := w.Symlink(target, f.name); err != nil {
 			return err
@@ -280,7 +276,7 @@ func (w workdir) put(f file) error {
 }
 
 // reshape gives a piece of state its mode and date. An earlier release's save has neither.
-func (w workdir) reshape(name string, s *shape) error {
+func reshape(w workdir, name string, s *shape) error {
 	if s == nil || s.Mode == removed {
 		return nil
 	}

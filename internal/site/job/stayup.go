@@ -4,18 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
-	"example.org/tess/internal/syntax/cmdline"
 )
-
-func (a *Attempt) staysUp() bool { return a.b.GetProgram().GetStayUp() && !a.gathers() }
 
 // residentEnv leaves out the variables that would go stale in a program that outlives its attempt.
 func (a *Attempt) residentEnv() []string {
@@ -30,10 +25,10 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (outputs []fil
 	first, last := a.counted.between(step, end)
 	slice, input := 0, ""
 	if a.b.GetProgram().GetSlices() > 0 {
-		slice, _ = a.plan.listed.Slice(step - a.plan.base)
+		slice, _ = a.plan.sliceOf(step)
 	}
 	if i, _ := a.plan.inputs(step); a.plan.listed.PerInput {
-		input = a.inputs.name(i)
+		input = a.inputs.Name(i)
 	}
 	if strings.Contains(input, "\n") {
 		return nil, blame("a program that stays up cannot be given a file with a line break in its name, except with --stream")
@@ -51,7 +46,7 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (outputs []fil
 		outputs, err = a.collectStep(step)
 	}
 	if err == nil && a.resident.up() {
-		err = a.takeAway(outputs)
+		err = takeAway(a.box, outputs)
 	}
 	if err != nil {
 		a.resident.stop()
@@ -65,13 +60,9 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	if !a.resident.up() {
 		a.resident.stop()
 		a.resident = nil
-		a.inputs.endReads()
-		var known []cmdline.Value // the program fills in those that change from step to step
-		if !a.plan.listed.PerInput {
-			known = append(known, a.plan.files(step, a.inputs.name))
-		}
+		a.inputs.End()
 		var err error
-		if args, err = fill(a.plan.words, a.plan.placeholders(known...)); err != nil {
+		if args, err = a.plan.residentCommand(step, a.inputs.Name); err != nil {
 			return err
 		}
 		if err := a.populate(nil); err != nil {
@@ -85,7 +76,6 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 			if a.resident, err = startResident(a.box, cmd, a.inImage); err != nil {
 				return sandbox.Result{}, err
 			}
-			a.resident.signalled = a.signalled
 		}
 		return a.resident.serve(ctx, line, cmd, started)
 	})
@@ -110,28 +100,63 @@ func (a *Attempt) startsAgain() (started func()) {
 	}
 }
 
-// takeAway removes a step's outputs from under the program, so that none is changed or counted again.
-// One that is still open may lack its end.
-func (a *Attempt) takeAway(outputs []file) error {
-	if len(outputs) == 0 {
+// residentKey is the same for two attempts only if they would start the same program in the same way.
+func (a *Attempt) residentKey() string {
+	key := fmt.Sprintf("%q %q %q %q %v %p %d", a.plan.words, a.b.GetDataset(), a.b.GetLabels(), a.residentEnv(),
+		a.shows, a.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
+	if len(a.b.GetInputs()) > 0 && !a.plan.listed.PerInput {
+		return key + a.spool.dir // its arguments name this attempt's inputs
+	}
+	if slices.ContainsFunc(a.plan.words, func(word string) bool { return strings.Contains(word, "{job}") }) {
+		return key + fmt.Sprint(" job ", a.b.GetId().GetJob())
+	}
+	return key
+}
+
+// acquire gets the attempt a sandbox: that of a waiting resident of its own kind, or else an empty one.
+func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
+	a.shows = tenant
+	if a.plan.staysUp() {
+		key := a.residentKey()
+		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
+			a.resident, a.box = p.resident, p.box
+			release(p.held)
+			return nil
+		}
+	}
+	// The attempt may have been given the memory that a resident holds. A merge is brief, and its task may go on.
+	if p := a.runner.parking.take(func(p *parked) bool { return !a.plan.gathers() || p.task != a.b.GetId().GetTask() }); p != nil {
+		a.runner.parking.end(p)
+	}
+	a.box, err = a.buildBox(a.shows)
+	return err
+}
+
+// setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.
+func (a *Attempt) setAside() (err error) {
+	if !a.resident.up() {
 		return nil
 	}
-	work, err := openWork(a.box)
-	if err != nil {
-		return err
+	a.box, err = a.buildBox(a.shows)
+	return err
+}
+
+// park keeps the attempt's resident for the next attempt, with its sandbox and its software, or else ends it.
+// The inputs must have been closed.
+func (a *Attempt) park() {
+	r := a.resident
+	if r == nil {
+		return
 	}
-	defer work.Close()
-	open := a.box.Writing()
-	for _, f := range outputs {
-		info, err := work.Stat(f.name)
-		if err == nil && slices.ContainsFunc(open, func(o fs.FileInfo) bool { return os.SameFile(o, info) }) {
-			return blame("the program asked for its next step with the output %s still open: close it first", f.name)
-		}
+	r.runUntil(time.Time{})
+	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), held: a.held}
+	a.held = nil
+	if a.box == r.box {
+		a.box = nil
 	}
-	for _, f := range outputs {
-		if err := work.Remove(f.name); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return badName("the output", f.name, err)
-		}
+	if !a.opts.Notice.given() && r.readyForAnother() {
+		a.runner.parking.add(p)
+	} else {
+		a.runner.parking.end(p)
 	}
-	return nil
 }

@@ -3,37 +3,28 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"time"
 
-	"example.org/tess/api"
+	"example.org/tess/internal/site/stream"
 )
 
-const (
-	// exitSaved is how a program says that it has written its state and wants to be started again.
-	exitSaved = 85
+// exitSaved is how a program says that it has written its state and wants to be started again.
+const exitSaved = 85
 
-	defaultSaveEvery = 5 * time.Minute
-	// A program is blamed for answering SIGTERM with anything but a save once it
-	// has done so maxUnsaved times in a row, the last after at least Config.StartTime, or
-	// answerTime if it has shown that it can save. One that runs on for an
-	// interval and answerTime is taken to ignore the signal.
-	maxUnsaved = 3
-	answerTime = 30 * time.Second
-)
+var errSavesLost = errors.New("each time the program left a read that the caches had held up, so it is now asked to save less often")
 
 // runStep runs the program for the steps from step up to end, through all its saves and restarts, and returns its outputs.
 func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
 	a.saver.warm()
-	a.shown = a.inputs.stamps(step)
 	return a.runUnstopped(ctx, func() ([]file, error) { return a.tryStep(ctx, step, end) })
 }
 
 func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
-	if a.staysUp() {
+	if a.plan.staysUp() {
 		return a.runResident(ctx, step, end)
 	}
-	args, err := a.plan.command(step, a.inputs.name, a.counted.placeholders(step, end)...)
+	args, err := a.plan.command(step, a.inputs.Name, a.counted.placeholders(step, end)...)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +45,7 @@ func (a *Attempt) runOnce(ctx context.Context, args []string, result string) err
 		return err
 	}
 	if result != "" {
-		if err := a.makeWayFor(result); err != nil {
+		if err := a.box.makeWayFor(result); err != nil {
 			return err
 		}
 	}
@@ -65,37 +56,26 @@ func (a *Attempt) runOnce(ctx context.Context, args []string, result string) err
 	return end.failure()
 }
 
-func (a *Attempt) saveEvery() time.Duration {
-	if every := api.Duration(a.b.GetProgram().GetSaveEveryS()); every > 0 {
-		return every
-	}
-	return defaultSaveEvery
-}
-
 // runSaving runs a program that saves its own state. Every start is from an empty
 // sandbox and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
-	every := a.saveEvery()
-	var wasted time.Duration // by the runs since the last save
-	slowToStart, lost := false, 0
-	if a.timesStart() {
-		return a.runForStart(ctx, args)
-	}
-	for unsaved, interval := 0, every; ; {
+	for series := a.pace.Begin(); ; {
 		if err := a.populate(a.state); err != nil {
 			return err
 		}
-		end, err := a.run(ctx, args, cmp.Or(a.shortened, interval))
+		if a.pace.TimesStart() {
+			_, err := a.run(ctx, args, a.pace.Every)
+			a.pace.Barren++
+			return cmp.Or(err, errStopped) // however it ends, it is to start again
+		}
+		end, err := a.run(ctx, args, series.Interval())
 		saved := false
 		if err == nil && end.ExitCode == exitSaved {
 			saved, err = a.keepState(end)
 		}
 		switch {
-		case end.lostSave(err) && !a.opts.Notice.given():
-			if lost++; lost <= mostLostSaves {
-				a.shorten(cmp.Or(a.shortened, interval))
-			} else {
-				a.shortened, interval = 0, 2*interval
+		case errors.Is(err, stream.ErrGaveUp) && end.Terminated && end.ExitCode == exitSaved && !a.opts.Notice.given():
+			if series.Lost() {
 				a.meter.noteUnsaved(errSavesLost)
 			}
 			a.fallBack()
@@ -105,34 +85,18 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		case err != nil:
 			return err
 		case saved:
-			unsaved, interval, wasted, lost = 0, every, 0, 0
-			a.lengthen(a.shortened / 4)
+			series.Saved()
 		case end.cutShort == 0 && end.ExitCode != exitSaved:
-			a.position = end.position
+			a.position = end.Position
 			return end.failure()
 		case a.opts.Notice.given(): // it may have had no time to get anywhere
-		case a.shortened > 0: // nor is it to blame if it was asked too soon
-			a.lengthen(a.shortened)
-			a.fallBack()
+		case series.Missed(miss{
+			Ran: a.ran - a.restartPoint.ran, AfterSignal: end.AfterSignal, HasState: len(a.state) > 0,
+			CutShort: end.cutShort != 0, Claimed: end.ExitCode == exitSaved, Clean: end.ExitCode == 0,
+		}):
+			return end.didNotSave(a.b.GetProgram().GetCheckpoint())
 		default:
-			// The signal may have crossed the program's start or its end, so it runs again.
-			// Whatever it wrote since its last save may be partial.
-			enough := a.runner.cfg.StartTime
-			if len(a.state) > 0 && end.ExitCode != exitSaved {
-				enough = answerTime
-			}
-			unsaved++
-			if end.cutShort == 0 || unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
-				return end.didNotSave(a.b.GetProgram().GetCheckpoint())
-			}
-			// A longer interval risks more than one save if the next start is quick. So it is only for
-			// a program that has failed for longer than a busy machine would explain.
-			wasted += a.ran - a.restartPoint.ran
-			slowToStart = slowToStart || wasted >= a.runner.cfg.StartTime
-			if slowToStart && unsaved > 1 || end.ExitCode == 0 {
-				interval *= 2
-			}
-			a.fallBack()
+			a.fallBack() // whatever it wrote since its last save may be partial
 		}
 		if a.opts.Notice.given() {
 			return reclaimed()
@@ -153,31 +117,23 @@ func (e ending) didNotSave(path string) error {
 
 // keepState takes the state that a program has just written and saves it. It reports whether the run got anywhere.
 func (a *Attempt) keepState(end ending) (bool, error) {
-	state, err := a.listState()
+	state, err := a.spool.listState(a.box, a.b.GetProgram().GetCheckpoint())
 	if err != nil {
 		return false, fmt.Errorf("checkpoint: %w", err)
 	}
 	changed, err := differ(a.state, state)
 	if err == nil && changed && len(state) > 0 {
-		a.advance(state, end.position)
+		a.advance(state, end.Position)
 		return true, nil
 	}
 	a.spool.drop(state)
-	return end.liveSaves > 0, err
+	return end.LiveSaves > 0, err
 }
 
 // populate empties the sandbox, and puts in what was sent and the given state.
 func (a *Attempt) populate(state []file) error {
-	if err := a.putSent(); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
+	if err := a.box.putSent(a.bundle); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
 	}
-	work, err := openWork(a.box)
-	if err != nil {
-		return err
-	}
-	defer work.Close()
-	if err := work.restore(a.b.GetProgram().GetCheckpoint(), state); err != nil {
-		return err
-	}
-	return a.sent.recognise(work, state)
+	return restore(a.box, a.b.GetProgram().GetCheckpoint(), state)
 }

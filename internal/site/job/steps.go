@@ -26,7 +26,7 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 		took = time.Since(start)
 		a.finish(done)
 		// A piece's last step is saved by its part.
-		if end, _ := a.span.limit(); done.End < end || a.merges() && !a.leavesPart() {
+		if end, _ := a.span.limit(); done.End < end || a.plan.merges() && !a.leavesPart() {
 			a.save()
 		}
 	}
@@ -35,7 +35,7 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 
 // runFrom runs the program to its end once, for a step and any that follow within its reach. Even with an error it returns their end.
 func (a *Attempt) runFrom(ctx context.Context, step int) (done finished, err error) {
-	if err := a.inputs.await(ctx, step); err != nil {
+	if err := a.inputs.Await(ctx, a.box.Sandbox, step); err != nil {
 		return finished{End: step + 1}, err
 	}
 	limit, _ := a.span.limit()
@@ -48,14 +48,10 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done finished, err err
 	return done, err
 }
 
-func (a *Attempt) merges() bool {
-	return len(a.b.GetProgram().GetMerge()) > 0 && len(a.b.GetProgram().GetOutputs()) > 0
-}
-
 // joinSteps makes the job's outputs from those of all its steps.
 func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
 	switch {
-	case a.merges():
+	case a.plan.merges():
 		merged, err := a.merge(ctx)
 		if a.unconfirmed(ctx, err) {
 			return nil, a.passOn(a.next()+1, err)
@@ -76,4 +72,13 @@ func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
 		}
 	}
 	return kept, nil
+}
+
+// collectStep takes the outputs of a step that the program has finished.
+func (a *Attempt) collectStep(step int) ([]file, error) {
+	patterns, err := a.plan.outputs(step)
+	if err != nil || len(patterns) == 0 && a.b.GetProgram().GetDiscardFiles() {
+		return nil, err
+	}
+	return a.spool.collect(a.box, patterns)
 }

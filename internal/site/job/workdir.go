@@ -21,9 +21,10 @@ type workdir struct {
 	box *sandbox.Sandbox
 }
 
-func openWork(box *sandbox.Sandbox) (workdir, error) {
-	root, err := os.OpenRoot(box.Work())
-	return workdir{root, box}, err
+// openWork opens the working directory, which the caller must close.
+func (b *cell) openWork() (workdir, error) {
+	root, err := os.OpenRoot(b.Work())
+	return workdir{root, b.Sandbox}, err
 }
 
 // give follows a successful creation of name, which has shown that its path stays inside.
@@ -58,13 +59,6 @@ func (w workdir) write(name string, executable bool, content io.Reader) error {
 	}
 	_, err = io.Copy(f, content)
 	return errors.Join(err, execfile.Close(f, executable), w.give(name))
-}
-
-func mode(executable bool) fs.FileMode {
-	if executable {
-		return 0o755
-	}
-	return 0o644
 }
 
 // unpack copies a bundle in, and lists it.
@@ -136,4 +130,26 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 	default:
 		return errors.New(name + " is not a file, folder or link")
 	}
+}
+
+// inside is the directory's full path, as programs know it.
+func (w workdir) inside() string { return w.box.Inside(w.Name()) }
+
+// untar unpacks an archive into a new folder of the working directory.
+func (b *cell) untar(file, folder string) error {
+	work, err := b.openWork()
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	if err := work.mkdirs(folder); err != nil {
+		return err
+	}
+	tree, err := work.OpenRoot(folder)
+	if err != nil {
+		return err
+	}
+	defer tree.Close()
+	_, err = workdir{tree, b.Sandbox}.unpack(file)
+	return err
 }

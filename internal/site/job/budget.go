@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// pace keeps a program from working more than one interval past its last stored save.
+// budget keeps a program from working more than one interval past its last stored save.
 //
 // The program runs only until a time that the pilot has granted, and its supervisor
 // stops it then. So the pilot can put a ceiling on the work done, however late it is
 // itself: all the time granted that has passed, less stalls. A position is such a
 // ceiling, counted from the attempt's start. A save has the position at which it
 // was asked for, and so holds at least all the work before that.
-type pace struct {
+type budget struct {
 	interval time.Duration
 	margin   time.Duration // comes off it, since a program is stopped as late as the machine is
 	at       time.Duration // the position when it was last advanced
@@ -43,13 +43,13 @@ func (l *lateness) margin(late, interval time.Duration, now time.Time) time.Dura
 }
 
 // lead is how long before the interval's end a save is asked for. One that is stored by then stops nothing.
-func (p *pace) lead() time.Duration { return p.interval / 16 }
+func (p *budget) lead() time.Duration { return p.interval / 16 }
 
 // toAsk is the work left before the next save is due.
-func (p *pace) toAsk() time.Duration { return p.asked + p.interval - p.margin - p.lead() - p.at }
+func (p *budget) toAsk() time.Duration { return p.asked + p.interval - p.margin - p.lead() - p.at }
 
 // advance moves on to now, and returns how long the program may have worked meanwhile.
-func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
+func (p *budget) advance(now time.Time, stalled time.Duration) time.Duration {
 	passed := now.Sub(p.advanced)
 	granted := passed
 	if !p.until.IsZero() {
@@ -62,11 +62,11 @@ func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
 }
 
 // limit is the position that is an interval past the stored one.
-func (p *pace) limit(stored time.Duration) time.Duration { return stored + p.interval - p.margin }
+func (p *budget) limit(stored time.Duration) time.Duration { return stored + p.interval - p.margin }
 
 // grant lets the program run up to its limit, and reports whether that is news.
 // One that has yet to answer a request to save cannot do so stopped, and gets a little more each time.
-func (p *pace) grant(stored time.Duration, answering bool) bool {
+func (p *budget) grant(stored time.Duration, answering bool) bool {
 	if answering {
 		return p.allow(max(p.limit(stored), p.at+p.lead()))
 	}
@@ -74,7 +74,7 @@ func (p *pace) grant(stored time.Duration, answering bool) bool {
 }
 
 // allow lets the program run up to a position, and reports whether that is news.
-func (p *pace) allow(position time.Duration) bool {
+func (p *budget) allow(position time.Duration) bool {
 	until := p.advanced.Add(position - p.at)
 	if position <= p.at || !until.After(p.until) {
 		return false
@@ -82,3 +82,6 @@ func (p *pace) allow(position time.Duration) bool {
 	p.until = until
 	return true
 }
+
+// late reports whether an answer that took so long is more than a prompt one.
+func (p *budget) late(answer time.Duration) bool { return answer > 2*p.lead()+p.margin }

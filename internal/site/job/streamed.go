@@ -9,6 +9,21 @@ import (
 	"example.org/tess/internal/site/stream"
 )
 
+// streamed shows inputs as URLs, and fetches only what is read.
+type streamed struct {
+	none
+	session *stream.Session
+	reading *reads // nil unless a program may read
+}
+
+func openStreamed(cfg inputsConfig) (shown, error) {
+	session, err := cfg.streams.Open(cfg.binding.GetInputs(), int(cfg.binding.GetPiece().GetFirstInput()), cfg.meter)
+	if err != nil {
+		return nil, err
+	}
+	return &streamed{session: session}, nil
+}
+
 // reads is the streamed reads of one start of the program, or of all that a program that stays up does for an attempt.
 type reads struct {
 	end   func()
@@ -41,11 +56,9 @@ func (r *reads) tell(told func(error)) {
 	r.told = told
 }
 
-// beginReads lets the program read, unless it is doing so. Until untold is called, failed hears of each read that the grid cannot serve.
-func (in *inputs) beginReads(failed func(error)) (untold func()) {
-	if in.session == nil {
-		return func() {}
-	}
+func (in *streamed) Name(i int) string { return in.session.URL(i) }
+
+func (in *streamed) Begin(failed func(error)) (untold func()) {
 	if in.reading == nil {
 		in.reading = &reads{began: time.Now()}
 		in.reading.end = in.session.Begin(in.reading.fail)
@@ -55,16 +68,14 @@ func (in *inputs) beginReads(failed func(error)) (untold func()) {
 	return func() { r.tell(nil) }
 }
 
-// endReads follows the end of the program.
-func (in *inputs) endReads() {
+func (in *streamed) End() {
 	if in.reading != nil {
 		in.reading.end()
 		in.reading = nil
 	}
 }
 
-// failure returns the error of the first read that did not get its bytes.
-func (in *inputs) failure() error {
+func (in *streamed) Failure() error {
 	if in.reading == nil {
 		return nil
 	}
@@ -73,8 +84,7 @@ func (in *inputs) failure() error {
 	return in.reading.err
 }
 
-// scouting reports whether a run that is spoilt should go on all the same.
-func (in *inputs) scouting() bool {
+func (in *streamed) Scouting() bool {
 	if in.reading == nil {
 		return false
 	}
@@ -83,15 +93,9 @@ func (in *inputs) scouting() bool {
 	return time.Now().Before(in.reading.scoutUntil)
 }
 
-// stopAt says from when the program is stopped, which its reads' timers do not know.
-func (in *inputs) stopAt(t time.Time) {
-	if in.session != nil && in.session.StopAt(t) {
-		in.a.stopped = true
-	}
-}
+func (in *streamed) StopAt(t time.Time) bool { return in.session.StopAt(t) }
 
-// settle waits until it is known whether the program gave up on a read, and records it.
-func (in *inputs) settle(ctx context.Context) {
+func (in *streamed) Settle(ctx context.Context) {
 	if in.reading != nil {
 		if err := in.session.Settle(ctx); errors.Is(err, stream.ErrGaveUp) {
 			in.reading.fail(err)
@@ -99,26 +103,17 @@ func (in *inputs) settle(ctx context.Context) {
 	}
 }
 
-// doubts is settle for a program that goes on. The function that it returns reports whether its reads so far are known to be sound.
-func (in *inputs) doubts() (cleared func() (bool, error)) {
-	if in.session == nil {
-		return func() (bool, error) { return true, nil }
-	}
-	return in.session.Doubts().Cleared
-}
+func (in *streamed) Doubts() func() (bool, error) { return in.session.Doubts().Cleared }
 
-// closeStream ends the attempt's URLs. A program that stays up may still be reading ahead, and some abort
+// Close ends the attempt's URLs. A program that stays up may still be reading ahead, and some abort
 // on an error, so it keeps them until the end of the next attempt that it serves.
-func (in *inputs) closeStream() {
-	if in.session == nil {
-		return
-	}
+func (in *streamed) Close(linger func(end func())) {
 	end := func() {
-		in.endReads()
+		in.End()
 		in.session.Close()
 	}
-	if r := in.a.resident; r.up() {
-		r.keepReading(end)
+	if linger != nil {
+		linger(end)
 	} else {
 		end()
 	}
