@@ -51,7 +51,7 @@ type Attempt struct {
 	bundle   *item // what was sent, if anything
 	image    launcher
 	shown    []stamp // of the parts that a merge is given
-	held     []*item // software to release at the end
+	held     items   // software to release at the end
 	saver    *saver
 	pace     pacing
 	progress
@@ -246,7 +246,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	}
 	if a.inputs, err = openInputs(ctx, inputsConfig{
 		binding: a.b, plan: a.plan, span: a.span, next: a.next(), meter: a.meter, wait: a.waitFor,
-		streams: &a.runner.streams, files: a.runner.files, private: a.runner.cfg.Sandboxes.Isolation() != nil,
+		streams: &a.runner.streams, store: a.runner.store, private: a.runner.cfg.Sandboxes.Isolation() != nil,
 	}); err != nil {
 		return err
 	}
@@ -254,7 +254,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 		a.meter.admit(a.opts.Admit)
 	}
 	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.Disk(), 0)
-	a.runner.files.promise(a.promised)
+	a.runner.store.promise(a.promised)
 	return a.acquire(tenant)
 }
 
@@ -271,12 +271,12 @@ func (a *Attempt) vacate() {
 		}
 		a.inputs.Close(linger)
 	}
-	a.runner.files.promise(-a.promised)
+	a.runner.store.promise(-a.promised)
 	a.park()
 	if a.box != nil {
 		a.box.release()
 	}
-	release(a.held)
+	a.held.release()
 }
 
 // waitFor runs a wait for data. Nothing is lost by leaving then, so a notice ends it at once.

@@ -24,12 +24,14 @@ func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (er
 	if a.bundle, err = a.bring(ctx, a.b.GetBundle(), use{name: "sent files", copied: true, limits: filetree.Limits{Bytes: 2 * api.MaxSendBytes, Files: 2 * api.MaxSendFiles}}); err != nil {
 		return err
 	}
-	image, err := a.bring(ctx, a.b.GetImage(), use{name: "image", limits: large, transform: func(it *item) error { return a.unpackImage(ctx, *tenant, it) }})
+	plain := *tenant
+	unpack := func(ctx context.Context, it *item, dir string) error { return a.unpackImage(ctx, plain, it, dir) }
+	unpacked, err := a.bring(ctx, a.b.GetImage(), use{name: "image", limits: large, transform: unpack})
 	if err != nil {
 		return err
 	}
-	if image != nil {
-		tenant.Image, a.image.root = image.path, image.path
+	if unpacked != nil {
+		tenant.Image, a.image.root = unpacked.path, unpacked.path
 	}
 	software, err := a.bring(ctx, a.b.GetSoftware().GetTree(), use{name: "software", limits: large})
 	if software == nil {
@@ -52,7 +54,7 @@ func (a *Attempt) bring(ctx context.Context, in *api.Input, u use) (*item, error
 		return nil, nil
 	}
 	u.yields = a.b.GetYieldAfterS() > 0
-	it, err := a.runner.software.get(ctx, in, a.meter.software(), u)
+	it, err := a.runner.store.bring(ctx, in, a.meter.software(), u)
 	if err == nil {
 		a.held = append(a.held, it)
 	}

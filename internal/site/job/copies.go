@@ -82,7 +82,7 @@ func (b *cell) putSent(bundle *item) (err error) {
 			own = b.home.takeCopy(b.user, tree)
 		}
 		b.sent, err = lend(context.Background(), b.Sandbox, tree, own)
-		if err = cmp.Or(err, bundle.guard.check(0)); errors.Is(err, filetree.ErrDamaged) {
+		if err = cmp.Or(err, bundle.checkOriginal()); errors.Is(err, filetree.ErrDamaged) {
 			b.sent = nil // or a later job would take the copy for sound
 			bundle.spoil()
 			b.home.dropCopies()

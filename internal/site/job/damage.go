@@ -6,9 +6,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/sandbox"
 )
 
 var errDamaged = filetree.ErrDamaged
@@ -114,4 +116,24 @@ func (s stamp) open() (io.ReadCloser, error) {
 		return nil, err
 	}
 	return stampedReader{r, s}, nil
+}
+
+// link makes the file appear at another path too.
+func (s stamp) link(path string) (stamp, error) {
+	if err := sandbox.MkdirAll(filepath.Dir(path)); err != nil {
+		return stamp{}, err
+	}
+	if os.Link(s.path, path) == nil {
+		return stamp{path, s.size, s.modified}, nil
+	}
+	// Some file systems have no links between folders.
+	return download(path, func(w io.Writer) error {
+		r, err := s.open()
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		_, err = io.Copy(w, r)
+		return err
+	})
 }

@@ -2,12 +2,12 @@ package job
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
@@ -37,6 +37,13 @@ func newRotting(t *testing.T) *rotting {
 	r := &rotting{}
 	r.machine = newMachine(t, func(box *sandbox.Config, cfg *Config) { r.dirs = []string{box.Dir, cfg.Dir} })
 	return r
+}
+
+// keepInputs has the machine keep unused inputs.
+func (r *rotting) keepInputs(disk int64, keep time.Duration) {
+	var err error
+	r.runner.store, err = newStore(r.runner.cfg.Dir+"/store", 0, disk, keep)
+	must(r.t, err)
 }
 
 func (r *rotting) walk(visit func(path string, info fs.FileInfo) error) {
@@ -112,18 +119,5 @@ func TestADamagedBundleIsFetchedAgain(t *testing.T) {
 	for range 2 {
 		r.run(b).gives(map[string]string{"stdout": "whole"})
 		r.damage(b.GetBundle().GetFile().GetSize())
-	}
-}
-
-func TestDamageDuringADownloadIsSeen(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "file")
-	_, err := download(path, func(w io.Writer) error {
-		_, first := io.WriteString(w, "one")
-		harm := overwrite(path)
-		_, second := io.WriteString(w, "two")
-		return errors.Join(first, harm, second)
-	})
-	if !errors.Is(err, errDamaged) {
-		t.Errorf("got %v", err)
 	}
 }

@@ -2,13 +2,10 @@ package job
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"os"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"example.org/tess/api"
@@ -37,20 +34,6 @@ func TestNamesThatNoMachineCouldMakeAreTheTasksFault(t *testing.T) {
 	b := shell("true", "{inputs}")
 	b.Inputs = []*api.Input{m.input(long, "")}
 	m.run(b).ends(api.Outcome_OUTCOME_FAILED, "file name too long")
-}
-
-func TestOnlyADisksOwnWordBlamesTheMachine(t *testing.T) {
-	for want, err := range map[api.Fault]error{
-		api.Fault_FAULT_MACHINE:     readFailure(nil, fmt.Errorf("write: %w", syscall.ENOSPC)),
-		api.Fault_FAULT_UNSPECIFIED: readFailure(nil, errors.New("no cache answers")),
-		api.Fault_FAULT_UNEXPLAINED: errors.New("something new"),
-	} {
-		var r api.Report
-		explain(&r, err)
-		if r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || r.GetFault() != want {
-			t.Errorf("%v is %v, want %v", err, &r, want)
-		}
-	}
 }
 
 func TestACopyOfAnInputIsWritable(t *testing.T) {

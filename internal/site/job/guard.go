@@ -78,11 +78,6 @@ func guardTree(top string) (*guard, error) {
 	return g, err
 }
 
-// guardFile guards a sealed file that was written with these sums.
-func guardFile(s stamp, sums []rangeSum) *guard {
-	return &guard{files: []guarded{{path: s.path, mode: mode(false), size: s.size, sums: sums}}}
-}
-
 func ctime(info fs.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
 
 // read returns the sums that the ranges have now.
@@ -144,11 +139,8 @@ func (f *guarded) fault(err error) error {
 	return stamp{path: f.path}.damaged()
 }
 
-// check fails if anything has changed before now, at the end of so much work. Callers that come together share one look. There need be no guard.
+// check fails if anything has changed before now, at the end of so much work. Callers that come together share one look.
 func (g *guard) check(work time.Duration) error {
-	if g == nil {
-		return nil
-	}
 	asked := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -158,11 +150,8 @@ func (g *guard) check(work time.Duration) error {
 	return g.lookSince(asked)
 }
 
-// readSince fails if any bytes had changed by t. It reads them all, unless that has been begun since. There need be no guard.
+// readSince fails if any bytes had changed by t. It reads them all, unless that has been begun since.
 func (g *guard) readSince(t time.Time) error {
-	if g == nil {
-		return nil
-	}
 	g.reading.Lock()
 	defer g.reading.Unlock()
 	g.mu.Lock()
@@ -190,9 +179,6 @@ func (g *guard) readSince(t time.Time) error {
 
 // glance is check for a job that will check again before its work is taken, so a recent look will do.
 func (g *guard) glance() error {
-	if g == nil {
-		return nil
-	}
 	asked := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -225,18 +211,4 @@ func (g *guard) look(reread bool) error {
 		g.read, g.readTook = began, g.took
 	}
 	return g.err
-}
-
-// checkItems passes over the bundle: the program has a copy, which was checked when it was made.
-func checkItems(items []*item, bundle *item, check func(*guard) error) (first error) {
-	for _, it := range items {
-		if it == bundle {
-			continue
-		}
-		if err := check(it.guard); err != nil {
-			it.spoil()
-			first = cmp.Or(first, err)
-		}
-	}
-	return first
 }

@@ -2,10 +2,8 @@ package job
 
 import (
 	"cmp"
-	"errors"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -55,52 +53,12 @@ func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
 
 func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
 	r := newRotting(t)
-	r.runner.files.keep, r.runner.files.spare = time.Minute, 1<<20
+	r.keepInputs(1<<20, time.Minute)
 	b := shell(pause, "{input}")
 	b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", 777))}
 	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, errDamaged.Error())
 	b.Program.Command[2] = "head -c 1 $1"
 	r.run(b).gives(map[string]string{"stdout": "a"})
-}
-
-// rottenTree is a guard of a file whose bytes have changed, and nothing else.
-func rottenTree(t *testing.T) *guard {
-	dir := t.TempDir()
-	name := filepath.Join(dir, "file")
-	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
-	g, err := guardTree(dir)
-	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(0), rot(name)))
-	info, err := os.Stat(name)
-	must(t, err)
-	g.files[1].changed = ctime(info)
-	return g
-}
-
-func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
-	for name, c := range map[string]struct{ lastRead, readTook, work time.Duration }{
-		"its turn has come": {lastRead: time.Hour, readTook: time.Minute},
-		"the run was long":  {readTook: time.Minute, work: time.Hour},
-		"the files are few": {readTook: quickRead},
-	} {
-		g := rottenTree(t)
-		g.read, g.readTook = time.Now().Add(-c.lastRead-time.Nanosecond), c.readTook
-		if err := g.check(c.work); !errors.Is(err, errDamaged) {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-}
-
-// hideRot rots a guard's files of one size as a device would, and has it think that they take long to read.
-func hideRot(g *guard, size int64) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	g.read, g.readTook = time.Now(), time.Minute
-	for i := range g.files {
-		if f := &g.files[i]; f.mode.IsRegular() && f.size == size && rot(f.path) == nil {
-			info, _ := os.Stat(f.path)
-			f.changed = ctime(info)
-		}
-	}
 }
 
 func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
@@ -115,7 +73,7 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 				b.Program.Command[4] = "{slice}"
 			}
 			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
-			r.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.held[0].guard, 13) }).ends(machineAtFault, errDamaged.Error())
+			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
 			if r.saved != nil {
 				t.Error("a step was saved")
 			}
@@ -128,7 +86,7 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 func TestNothingIsKeptOfAShortRunWithRotInALargeInput(t *testing.T) {
 	m, b := newMachine(t), shell(pause, "{input}")
 	b.Inputs = []*api.Input{m.input("a", "thirteen long")}
-	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.(*stagedInputs).staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
 }
 
 func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
@@ -143,7 +101,7 @@ func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
 func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) {
 	m, b := newMachine(t), shell(`[ $1 = 0 ] || exec sleep 20; `+pause, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
-	m.runDisturbed(b, Options{}, func(a *Attempt) { hideRot(a.inputs.(*stagedInputs).staged[0].file.guard, 13) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
 	if m.saved != nil {
 		t.Error("a step was saved")
 	}
@@ -152,15 +110,14 @@ func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) 
 func TestASliceDoesNotWaitForItsInputToBeReadAgain(t *testing.T) {
 	m, b := newMachine(t), shell(pause, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
-	var stalled *guard
+	var resume func()
 	var stuck *time.Timer
 	m.runDisturbed(b, Options{}, func(a *Attempt) {
-		if stalled == nil {
-			stalled = a.inputs.(*stagedInputs).staged[0].file.guard
-			stalled.reading.Lock()
-			stuck = time.AfterFunc(30*time.Second, stalled.reading.Unlock)
+		if resume == nil {
+			resume = a.runner.store.StallReads()
+			stuck = time.AfterFunc(30*time.Second, resume)
 		} else if stuck.Stop() {
-			stalled.reading.Unlock()
+			resume()
 		} else {
 			t.Error("the second slice began only after the read")
 		}
@@ -176,9 +133,7 @@ func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
 	b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
 	given, deadline := make(chan struct{}), time.Time{}
 	r.runDisturbed(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}, func(a *Attempt) {
-		reading := &a.held[0].guard.reading
-		reading.Lock()
-		t.Cleanup(reading.Unlock)
+		t.Cleanup(a.runner.store.StallReads())
 		deadline = time.Now().Add(2 * time.Second)
 		close(given)
 	}).ends(reclaimedOutcome, "reclaimed")

@@ -84,7 +84,7 @@ func (a *Attempt) hasImage() bool {
 
 // unpackImage replaces an image's file by its tree, once for all the jobs that
 // use it here. A tree needs neither FUSE nor unpacking at each start.
-func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) error {
+func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item, dir string) error {
 	name, file := a.b.GetImage().GetFile().GetPath(), it.path
 	check := func() error { return intact(it.stamp) }
 	if tree := it.tree; tree != nil && name != "image.sif"+filetree.Suffix {
@@ -119,7 +119,7 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 	if err := cmp.Or(check(), err); err != nil {
 		return err
 	}
-	it.path = filepath.Join(it.dir, "image")
+	it.path = filepath.Join(dir, "image")
 	if it.size, err = box.DiskUsed(); err != nil {
 		return blame("in the image, %v", err)
 	}

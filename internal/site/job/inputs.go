@@ -31,7 +31,7 @@ type copiesOf interface {
 	// Check fails if a file that is in the sandbox has changed.
 	Check() error
 	// Unread returns the files whose bytes Check leaves unread, since the next step has them too.
-	Unread() []*sharedFile
+	Unread() items
 }
 
 // readsOf is what speaks against a run whose reads the pilot answers.
@@ -64,7 +64,7 @@ type inputsConfig struct {
 	wait func(context.Context, func(context.Context) error) error
 
 	streams *stream.Server
-	files   *sharedFiles
+	store   *store
 	// private is set if a program could write to its copies, which no other may then have.
 	private bool
 }
@@ -96,7 +96,7 @@ func (none) Await(context.Context, *sandbox.Sandbox, int) error { return nil }
 func (none) Name(int) string                                    { return "" }
 func (none) Close(func(func()))                                 {}
 func (none) Check() error                                       { return nil }
-func (none) Unread() []*sharedFile                              { return nil }
+func (none) Unread() items                                      { return nil }
 func (none) Begin(func(error)) func()                           { return func() {} }
 func (none) End()                                               {}
 func (none) Failure() error                                     { return nil }

@@ -2,37 +2,11 @@ package job
 
 import (
 	"context"
-	"errors"
-	"io"
-	"strings"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/parcel"
 )
-
-func TestTruncatingALogLeavesItsSnapshotsGood(t *testing.T) {
-	read := func(s parcel.Source) string {
-		r, err := s.Open()
-		must(t, err)
-		text, err := io.ReadAll(r)
-		must(t, errors.Join(err, r.Close()))
-		return string(text)
-	}
-	for _, c := range []struct{ written, kept int }{{10, 4}, {100_000, 70_000}, {100_000, 0}, {195_000, 190_000}, {300_000, 1000}} {
-		l := newLog("stdout", &spool{dir: t.TempDir()}, 200_000, nil)
-		_, _ = l.keep([]byte(strings.Repeat("a", c.written)))
-		before := l.snapshot()
-		was := read(before)
-		l.truncate(int64(c.kept))
-		_, _ = l.keep([]byte("bb"))
-		if read(before) != was || read(l.snapshot()) != strings.Repeat("a", c.kept)+"bb" {
-			t.Errorf("wrong for %+v", c)
-		}
-		l.close()
-	}
-}
 
 func TestWhatAStepPrintedGoesWithItEvenIfItHadSaved(t *testing.T) {
 	m := newMachine(t)

@@ -16,7 +16,7 @@ type parked struct {
 	*resident
 	key    string
 	task   uint64
-	held   []*item
+	held   items
 	expiry *time.Timer
 }
 
@@ -73,7 +73,7 @@ func (k *parking) take(wanted func(*parked) bool) *parked {
 func (k *parking) end(p *parked) {
 	p.stop()
 	p.box.release()
-	release(p.held)
+	p.held.release()
 }
 
 // close ends every resident.
@@ -83,4 +83,11 @@ func (k *parking) close() {
 		k.end(p)
 	}
 	k.ending.Wait()
+}
+
+// count is how many residents wait.
+func (k *parking) count() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.waiting)
 }

@@ -47,7 +47,7 @@ func (r record) check() error {
 	r.a.runner.disk.look(r.a.box.Sandbox, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
-	if err := cmp.Or(r.a.checkFiles(work), r.a.box.Outdated(0), r.spoilt()); err != nil {
+	if err := cmp.Or(r.a.held.check(work), intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt()); err != nil {
 		return err
 	}
 	if r.a.box.signalled() {
@@ -66,14 +66,14 @@ type probation struct {
 
 // startProbation follows a run's end or a live save. It takes in those before.
 func (a *Attempt) startProbation() {
-	var unread []*sharedFile
+	var unread items
 	if a.inputs != nil {
 		unread = a.inputs.Unread()
 	}
 	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || len(unread) > 0
 	earlier, signalled, p := a.probation, a.box.signalled, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
-	reread := a.rereadLater(unread)
+	reread := slices.Concat(unread, a.held).rereadLater()
 	time.AfterFunc(sandbox.SignalSkew, func() {
 		if signalled() {
 			p.err = errSignalled
@@ -114,24 +114,3 @@ func (a *Attempt) blameSignal(err error) error {
 }
 
 var errDiskFull = fmt.Errorf("the machine's disk is full or failing, or was during the run: %w", syscall.ENOSPC)
-
-// checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
-func (a *Attempt) checkFiles(work time.Duration) error {
-	err := checkItems(a.held, a.bundle, func(g *guard) error { return g.check(work) })
-	return cmp.Or(err, intact(a.shown...), a.inputs.Check())
-}
-
-// rereadLater returns a function that fails if the bytes of the attempt's software, image or inputs have changed by now.
-// They stay on the machine until it has been called, which it must be once.
-func (a *Attempt) rereadLater(unread []*sharedFile) func() error {
-	held, bundle, now := holdAgain(a.held), a.bundle, time.Now()
-	a.runner.files.holdAgain(unread)
-	return func() error {
-		defer release(held)
-		for _, f := range unread {
-			defer a.runner.files.release(f)
-		}
-		read := func(g *guard) error { return g.readSince(now) }
-		return cmp.Or(checkShared(unread, read), checkItems(held, bundle, read))
-	}
-}

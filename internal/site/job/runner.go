@@ -7,7 +7,6 @@ package job
 
 import (
 	"cmp"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -57,8 +56,7 @@ type Runner struct {
 	silences silences
 	cfg      Config
 	streams  stream.Server
-	software *software
-	files    *sharedFiles
+	store    *store
 	counter  entries.Counter
 	sizers   sizers
 	boxes    *boxes
@@ -71,20 +69,21 @@ func NewRunner(cfg Config) (*Runner, error) {
 		return nil, err
 	}
 	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, answerTime), cmp.Or(cfg.MountTime, 30*time.Second)
-	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
+	r := &Runner{cfg: cfg}
 	r.streams.Slack = cfg.StreamSlack
 	r.boxes = newBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
-	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
-	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))
+	var err error
+	r.store, err = newStore(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)
+	return r, err
 }
 
 // Backlog is how many bytes have yet to come of the inputs that are being fetched.
-func (r *Runner) Backlog() int64 { return r.files.backlog.Load() }
+func (r *Runner) Backlog() int64 { return r.store.pending() }
 
 // Close is called once every attempt has been closed.
 func (r *Runner) Close() {
 	r.parking.close()
-	r.files.close()
+	r.store.close()
 	r.streams.Close()
 }
 

@@ -66,7 +66,8 @@ func TestADamagedTreeIsFetchedAgain(t *testing.T) {
 	b := shell(`cat note; rm note`)
 	b.Bundle = m.tree(map[string]string{"note": "whole"})
 	m.run(b).gives(map[string]string{"stdout": "whole"})
-	if err := os.WriteFile(filepath.Join(m.runner.software.trees()[0].Dir, "note"), []byte("wrong"), 0o644); err != nil {
+	notes, _ := filepath.Glob(m.runner.cfg.Dir + "/store/*/tree/note")
+	if err := os.WriteFile(notes[0], []byte("wrong"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	m.run(b).ends(machineAtFault, errDamaged.Error())

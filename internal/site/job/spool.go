@@ -43,16 +43,13 @@ func (f file) open() (io.ReadCloser, error) {
 
 // place makes the file appear at path, for programs to read.
 func (f file) place(path string) (placed stamp, err error) {
-	if err := sandbox.MkdirAll(filepath.Dir(path)); err != nil {
-		return placed, err
-	}
-	if f.path == "" {
+	if f.path != "" {
+		placed, err = f.link(path)
+	} else if err = sandbox.MkdirAll(filepath.Dir(path)); err == nil {
 		placed, err = download(path, func(w io.Writer) error {
 			_, err := w.Write(f.data)
 			return err
 		})
-	} else {
-		placed, err = stamp{path: path, size: f.size, modified: f.modified}, os.Link(f.path, path)
 	}
 	if err != nil {
 		return placed, err

@@ -40,7 +40,7 @@ type stagedInputs struct {
 
 type staged struct {
 	done  chan struct{} // closed when file and err are set
-	file  *sharedFile
+	file  *item
 	err   error
 	stamp stamp // of its link in the sandbox, once that is made
 }
@@ -90,25 +90,20 @@ func (in *stagedInputs) fetchInOrder(ctx context.Context) {
 	}
 }
 
-// fetch returns a file to release, even with an error.
-func (in *stagedInputs) fetch(ctx context.Context, i int) (*sharedFile, error) {
+// fetch returns a file to release.
+func (in *stagedInputs) fetch(ctx context.Context, i int) (*item, error) {
 	input := in.binding.GetInputs()[i]
 	var owner any
 	if in.private {
 		owner = in
 	}
-	f, fetches := in.files.hold(input.GetFile(), owner, func(ctx context.Context, w io.Writer, offset, length int64) error {
+	f, fetched, err := in.store.input(ctx, input.GetFile(), owner, func(ctx context.Context, w io.Writer, offset, length int64) error {
 		return in.meter.fetch(ctx, w, input, offset, length)
 	})
-	select {
-	case <-f.done:
-	case <-ctx.Done():
-		return f, ctx.Err()
-	}
-	if f.err == nil && !fetches {
+	if err == nil && !fetched {
 		in.meter.noteRead(in.size(i))
 	}
-	return f, f.err
+	return f, err
 }
 
 func (in *stagedInputs) Check() error {
@@ -120,15 +115,14 @@ func (in *stagedInputs) Check() error {
 		}
 	}
 	files, now := in.shown(), time.Now()
-	err := checkShared(files, func(g *guard) error { return g.check(0) })
-	if err != nil || in.again { // see Unread
+	if err := files.check(0); err != nil || in.again { // see Unread
 		return err
 	}
-	return checkShared(files, func(g *guard) error { return g.readSince(now) })
+	return files.readSince(now)
 }
 
 // shown returns the files that are in the sandbox.
-func (in *stagedInputs) shown() (files []*sharedFile) {
+func (in *stagedInputs) shown() (files items) {
 	for i := in.needed; i < in.ordered; i++ {
 		if s := &in.staged[i]; s.stamp.path != "" {
 			files = append(files, s.file)
@@ -137,7 +131,7 @@ func (in *stagedInputs) shown() (files []*sharedFile) {
 	return files
 }
 
-func (in *stagedInputs) Unread() []*sharedFile {
+func (in *stagedInputs) Unread() items {
 	if !in.again {
 		return nil
 	}
@@ -183,10 +177,7 @@ func (in *stagedInputs) show(i int) error {
 	if s.err != nil || s.stamp.path != "" {
 		return s.err
 	}
-	if err := sandbox.MkdirAll(filepath.Dir(in.path(i))); err != nil {
-		return err
-	}
-	s.stamp, s.err = s.file.link(in.path(i))
+	s.stamp, s.err = s.file.stamp.link(in.path(i))
 	return s.err
 }
 
@@ -227,7 +218,7 @@ func (in *stagedInputs) awaitRange(ctx context.Context, from, to int) error {
 
 func (in *stagedInputs) release(i int) {
 	if s := &in.staged[i]; s.file != nil {
-		in.files.release(s.file)
+		items{s.file}.release()
 		s.file = nil
 	}
 }

@@ -120,7 +120,7 @@ func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
 		key := a.residentKey()
 		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
 			a.resident, a.box = p.resident, p.box
-			release(p.held)
+			p.held.release()
 			return nil
 		}
 	}
