@@ -14,7 +14,7 @@ import (
 )
 
 // decisions are the packages that must give the same answers on every replica and in every replay.
-const decisions = `^internal/control/(queue|catalog|record|split|schedule(/.*)?|replica/core)$`
+const decisions = `^internal/control/(queue|catalog|record|split|schedule(/.*)?|replica/core)$|^internal/site/job/pace$`
 
 type goPackage struct {
 	ImportPath, Dir, Doc string
@@ -63,6 +63,13 @@ func TestLayering(t *testing.T) {
 		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(platform/(node|dial)|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
 		{`^internal/control/schedule/(spec|forecast|balance)$`, `^internal/`, "it stands alone"},
 		{`^internal/control/schedule/state$`, `^internal/control/schedule/(staging|matching|preemption)$`, "the state decides nothing"},
+		{`^internal/site/job/`, `^internal/site/job$`, "an attempt's parts know nothing of it"},
+		{`^internal/site/job/pace$`, `^(api|internal)`, "it stands alone"},
+		{`^internal/site/job/fault$`, `^internal/site/job/`, "every part of an attempt builds on it"},
+		{`^internal/site/job/(local|plan)$`, `^internal/site/job/(image|inputs|local|meter|outputs|pace|plan|saves|stayup|workdir)$`, "it builds only on fault"},
+		{`^internal/site/job/(meter|workdir)$`, `^internal/site/job/(image|inputs|meter|outputs|pace|plan|saves|stayup|workdir)$`, "it builds only on fault and local"},
+		{`^internal/site/job/(image|inputs|outputs|stayup)$`, `^internal/site/job/(image|inputs|outputs|pace|saves|stayup)$`, "only an attempt joins them"},
+		{`^internal/site/job/saves$`, `^internal/site/job/(image|inputs|pace|stayup)$`, "a save knows nothing of how its work was done"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
 		{`^internal/site/`, `^internal/control/|` + servers, "a site reaches servers only through their clients"},
 		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},

@@ -12,7 +12,17 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/image"
+	"example.org/tess/internal/site/job/inputs"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/meter"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/pace"
+	"example.org/tess/internal/site/job/plan"
+	"example.org/tess/internal/site/job/saves"
+	"example.org/tess/internal/site/job/stayup"
+	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -37,28 +47,25 @@ type Attempt struct {
 	runner *Runner
 	b      *api.Binding
 	opts   Options
-	plan   plan
-	span   *span
+	plan   plan.Plan
+	span   *plan.Span
 	env    []string
-	meter  *meter
-	spool  *spool
-	stdout *log
-	stderr *log
+	meter  *meter.Meter
+	spool  *outputs.Spool
+	stdout *outputs.Log
+	stderr *outputs.Log
 
-	box      *cell
-	inputs   shown
-	promised int64 // of the disk, for what it writes
-	bundle   *item // what was sent, if anything
-	image    launcher
-	shown    []stamp // of the parts that a merge is given
-	held     items   // software to release at the end
-	saver    *saver
-	pace     pacing
-	progress
+	setup    *setup
+	box      *workdir.Box
+	inputs   inputs.Inputs
+	promised int64         // of the disk, for what it writes
+	shown    []local.Stamp // of the parts that a merge is given
+	saver    *saves.Saver
+	pace     pace.Job
+	progress saves.Progress
 
-	counted  counted
-	shows    sandbox.Tenant // what its sandbox must
-	resident *resident      // the program, if it stays up and has been started
+	counted  plan.Counted
+	resident *stayup.Resident // the program, if it stays up and has been started
 
 	probation *probation // of the last run
 
@@ -74,36 +81,36 @@ type Attempt struct {
 // NewAttempt prepares to run b. It does no I/O.
 func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	id := b.GetId()
-	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: environment(b), meter: newMeter(r.cfg.Source, api.Duration(b.GetYieldAfterS()))}
-	a.pace = pacing{Every: a.plan.saveEvery(), Live: b.GetProgram().GetSaveSignal() != "", StartTime: r.cfg.StartTime, StopSlack: r.cfg.StopSlack, Machine: &r.late}
-	a.image = launcher{apptainer: r.cfg.Apptainer, binding: b}
-	a.span, a.first = newSpan(b, a.plan.steps()), int(id.GetPiece())
-	a.spool = &spool{settings: r.cfg.Settings, dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
+	a := &Attempt{runner: r, b: b, opts: opts, plan: plan.New(b), env: plan.Environment(b), meter: meter.New(r.cfg.Source, api.Duration(b.GetYieldAfterS()))}
+	a.pace = pace.Job{Every: a.plan.SaveEvery(), Live: b.GetProgram().GetSaveSignal() != "", StartTime: r.cfg.StartTime, StopSlack: r.cfg.StopSlack, Machine: &r.late}
+	a.setup = &setup{runner: r, b: b, notice: opts.Notice, source: a.meter.Software(), image: image.Launcher{Apptainer: r.cfg.Apptainer, Binding: b}}
+	a.span, a.progress.First = plan.NewSpan(b, a.plan.Steps()), int(id.GetPiece())
+	a.spool = &outputs.Spool{Settings: r.cfg.Settings, Dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()
-	a.stdout, a.stderr = newLog("stdout", a.spool, limit, opts.Stdout), newLog("stderr", a.spool, limit, opts.Stderr)
+	a.stdout, a.stderr = outputs.NewLog("stdout", a.spool, limit, opts.Stdout), outputs.NewLog("stderr", a.spool, limit, opts.Stderr)
 	return a
 }
 
 // Usage is what the attempt has used so far.
 func (a *Attempt) Usage() *api.Usage {
-	u := a.meter.usage()
-	a.span.describe(u)
+	u := a.meter.Usage()
+	a.span.Describe(u)
 	return u
 }
 
 // Trim gives up the steps from end on, as far as they have not been started. Usage then says what is left.
-func (a *Attempt) Trim(end uint32) { a.span.trim(int(end)) }
+func (a *Attempt) Trim(end uint32) { a.span.Trim(int(end)) }
 
 // Movable reports whether the job could leave now and lose nothing. One that saves only between steps
 // would lose the one that it is in.
-func (a *Attempt) Movable() bool { return a.b.GetProgram().GetCheckpoint() != "" && a.meter.saving() }
+func (a *Attempt) Movable() bool { return a.b.GetProgram().GetCheckpoint() != "" && a.meter.Saving() }
 
 // Starved is how long the job has now been waiting for data without getting any.
-func (a *Attempt) Starved() time.Duration { return a.meter.starved() }
+func (a *Attempt) Starved() time.Duration { return a.meter.Starved() }
 
 // Peek answers a question about what the job has printed so far.
 func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
-	return &api.Peeked{Serial: q.GetSerial(), Stdout: a.stdout.piece(q.GetStdoutFrom()), Stderr: a.stderr.piece(q.GetStderrFrom())}
+	return &api.Peeked{Serial: q.GetSerial(), Stdout: a.stdout.Piece(q.GetStdoutFrom()), Stderr: a.stderr.Piece(q.GetStderrFrom())}
 }
 
 // Run runs the job until it ends, the machine is reclaimed or ctx ends. It returns the report, which
@@ -111,32 +118,35 @@ func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
 // That is nil if nothing should, and can be read until Close.
 func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	report := &api.Report{Id: a.b.GetId(), Outcome: api.Outcome_OUTCOME_SUCCEEDED}
-	outputs, err := a.execute(ctx)
-	a.span.claim(a.plan.steps()) // the report is its last word on what it has given up
+	files, err := a.execute(ctx)
+	a.span.Claim(a.plan.Steps()) // the report is its last word on what it has given up
 	var result *parcel.Parcel
 	switch {
 	case err != nil:
 	case a.leavesPart():
 		result, err = a.packPart(report)
 	default:
-		result, err = a.pack(outputs)
+		result, err = a.pack(files)
 	}
 	report.Usage = a.Usage()
 	a.runner.disk.note(err)
 	if err == nil && a.opts.Ended != nil {
 		a.opts.Ended()
 	}
-	if _, judged := errors.AsType[*failure](err); (err == nil || judged) && outcomeOf(err) != api.Outcome_OUTCOME_RECLAIMED {
+	if _, judged := errors.AsType[*fault.Failure](err); (err == nil || judged) && fault.Outcome(err) != api.Outcome_OUTCOME_RECLAIMED {
 		if doubt := a.probation.wait(context.WithoutCancel(ctx)); doubt != nil {
 			err, report.Part = doubt, nil
 			a.runner.disk.note(err)
 		}
 	}
 	if err == nil {
-		report.Skipped = a.leftOut()
+		report.Skipped = a.progress.Skipped()
+		if !a.leavesPart() && a.b.GetProgram().GetEntries() != "" {
+			report.Skipped = a.progress.SkippedRanges()
+		}
 		return report, result
 	}
-	explain(report, a.blameSignal(err))
+	fault.Explain(report, a.blameSignal(err))
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
 		return report, nil
 	}
@@ -147,37 +157,37 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 // Close removes the attempt's files.
 func (a *Attempt) Close() {
 	if a.saver != nil {
-		a.saver.stop()
+		a.saver.Stop()
 	}
 	a.vacate()
-	a.stdout.close()
-	a.stderr.close()
-	a.spool.remove()
+	a.stdout.Close()
+	a.stderr.Close()
+	a.spool.Remove()
 }
 
-func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
-	return a.packWith(outputs, func() (*parcel.Parcel, error) {
-		return parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
+func (a *Attempt) pack(files []outputs.File) (*parcel.Parcel, error) {
+	return a.packWith(files, func() (*parcel.Parcel, error) {
+		return parcel.New(append(outputs.Sources("", files), a.stdout.Snapshot(), a.stderr.Snapshot()), nil)
 	})
 }
 
 // packWith has build make a parcel of the outputs and the logs, if they can be kept.
-func (a *Attempt) packWith(outputs []file, build func() (*parcel.Parcel, error)) (*parcel.Parcel, error) {
-	if err := errors.Join(a.stdout.failed(), a.stderr.failed()); err != nil {
+func (a *Attempt) packWith(files []outputs.File, build func() (*parcel.Parcel, error)) (*parcel.Parcel, error) {
+	if err := errors.Join(a.stdout.Failed(), a.stderr.Failed()); err != nil {
 		return nil, err
 	}
-	if err := a.spool.checkSize(sizeOf(outputs)); err != nil {
+	if err := a.spool.CheckSize(outputs.SizeOf(files)); err != nil {
 		return nil, err
 	}
 	p, err := build()
 	if _, ours := errors.AsType[*os.PathError](err); err != nil && !ours {
-		return nil, blame("cannot keep the outputs: %v", err)
+		return nil, fault.Blame("cannot keep the outputs: %v", err)
 	}
 	return p, err
 }
 
 // execute holds a sandbox for as long as the job needs one.
-func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
+func (a *Attempt) execute(parent context.Context) (files []outputs.File, err error) {
 	// A save is worth more of a notice than the chance that a program finishes in it.
 	share := 0.5
 	if a.b.GetProgram().GetCheckpoint() != "" {
@@ -198,19 +208,19 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	if err == nil && a.leavesPart() {
 		return nil, nil // its last save goes on, since the part may never arrive
 	}
-	defer a.saver.stop()
+	defer a.saver.Stop()
 	if err == nil {
-		outputs, err = a.joinSteps(ctx)
+		files, err = a.joinSteps(ctx)
 	}
 	if err == nil {
-		return outputs, nil
+		return files, nil
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
 	last, giveUp := a.opts.Notice.Before(parent, 0.1)
 	defer giveUp(nil)
-	a.saver.flush(last)
+	a.saver.Flush(last)
 	if errors.Is(err, stream.ErrGaveUp) {
 		_ = a.warmAbandoned(ctx) // the first error says more
 	}
@@ -219,43 +229,54 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 
 // prepare brings what every step needs.
 func (a *Attempt) prepare(ctx context.Context) error {
-	tenant, err := a.tenant()
+	err := a.setup.findFolders()
 	if err != nil {
 		return err
 	}
-	if a.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.plan.gathers() {
-		err = a.waitFor(ctx, func(ctx context.Context) error {
-			if err := a.bringSoftware(ctx, &tenant); err != nil {
-				return err
-			}
-			if a.plan.gathers() {
-				return a.gatherParts(ctx)
-			}
-			return a.resume(ctx)
-		})
-		if err != nil {
+	if a.setup.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.plan.Gathers() {
+		if err := a.waitFor(ctx, a.bring); err != nil {
 			return err
 		}
 	}
-	a.span.resumeAt(a.next())
-	for _, done := range a.done {
-		a.fitPart(done.outputs)
+	a.span.ResumeAt(a.progress.Next())
+	for _, done := range a.progress.Done {
+		a.fitPart(done.Outputs)
 	}
-	if a.plan.gathers() && !a.plan.merges() {
+	if a.plan.Gathers() && !a.plan.Merges() {
 		return nil // it runs no program
 	}
-	if a.inputs, err = openInputs(ctx, inputsConfig{
-		binding: a.b, plan: a.plan, span: a.span, next: a.next(), meter: a.meter, wait: a.waitFor,
-		streams: &a.runner.streams, store: a.runner.store, private: a.runner.cfg.Sandboxes.Isolation() != nil,
+	if a.inputs, err = inputs.Open(ctx, inputs.Config{
+		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor,
+		Streams: &a.runner.streams, Store: a.runner.store, Private: a.runner.cfg.Sandboxes.Isolation() != nil,
 	}); err != nil {
 		return err
 	}
 	if a.opts.Admit != nil {
-		a.meter.admit(a.opts.Admit)
+		a.meter.Admit(a.opts.Admit)
 	}
 	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.Disk(), 0)
-	a.runner.store.promise(a.promised)
-	return a.acquire(tenant)
+	a.runner.store.Promise(a.promised)
+	return a.acquire()
+}
+
+// bring gets the job's software, and the progress that it has made elsewhere.
+func (a *Attempt) bring(ctx context.Context) error {
+	brought := func() {}
+	if a.opts.Bringing != nil && a.setup.bringsSoftware() {
+		brought = a.opts.Bringing()
+	}
+	err := a.setup.bringSoftware(ctx)
+	brought()
+	if err != nil {
+		return err
+	} else if !a.plan.Gathers() {
+		return a.resume(ctx)
+	}
+	all, err := saves.Gather(ctx, a.b, a.runner.cfg.LoadPart, a.spool, a.stdout, a.stderr)
+	if err == nil {
+		a.progress = all
+	}
+	return err
 }
 
 // vacate undoes as much of prepare as was done.
@@ -266,17 +287,17 @@ func (a *Attempt) vacate() {
 	a.vacated = true
 	if a.inputs != nil {
 		var linger func(func())
-		if a.resident.up() {
-			linger = a.resident.keepReading
+		if a.resident.Up() {
+			linger = a.resident.KeepReading
 		}
 		a.inputs.Close(linger)
 	}
-	a.runner.store.promise(-a.promised)
+	a.runner.store.Promise(-a.promised)
 	a.park()
 	if a.box != nil {
-		a.box.release()
+		a.box.Release()
 	}
-	a.held.release()
+	a.setup.held.Release()
 }
 
 // waitFor runs a wait for data. Nothing is lost by leaving then, so a notice ends it at once.
@@ -285,13 +306,13 @@ func (a *Attempt) waitFor(ctx context.Context, wait func(context.Context) error)
 		a.opts.Fetching(true)
 		defer a.opts.Fetching(false)
 	}
-	defer a.meter.stall()()
+	defer a.meter.Stall()()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go func() {
 		select {
 		case <-a.opts.Notice.Given:
-			cancel(reclaimed())
+			cancel(fault.Reclaimed())
 		case <-ctx.Done():
 		}
 	}()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -42,7 +43,7 @@ func newRotting(t *testing.T) *rotting {
 // keepInputs has the machine keep unused inputs.
 func (r *rotting) keepInputs(disk int64, keep time.Duration) {
 	var err error
-	r.runner.store, err = newStore(r.runner.cfg.Dir+"/store", 0, disk, keep)
+	r.runner.store, err = local.New(r.runner.cfg.Dir+"/store", 0, disk, keep)
 	must(r.t, err)
 }
 
@@ -72,7 +73,7 @@ func (r *rotting) damage(size int64) {
 const pause = `echo cue >&2; until [ -e go ]; do sleep 0.01; done; `
 
 func (r *rotting) runDamaging(b *api.Binding, size int64) outcome {
-	return r.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+	return r.runWith(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 		r.damage(size)
 		r.walk(func(path string, info fs.FileInfo) error {
 			if info.Name() == "work" {
@@ -94,7 +95,7 @@ func TestNothingMadeFromADamagedInputIsKept(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRotting(t)
 			b.Program.Command, b.Inputs = append(b.Program.Command, "{input}"), []*api.Input{r.input("a", strings.Repeat("a", 777))}
-			r.runDamaging(b, 777).ends(machineAtFault, errDamaged.Error())
+			r.runDamaging(b, 777).ends(machineAtFault, local.ErrDamaged.Error())
 			if r.saved != nil {
 				t.Error("it was saved")
 			}
@@ -108,7 +109,7 @@ func TestADamagedOutputOfAnEarlierStepIsNotKept(t *testing.T) {
 			r := newRotting(t)
 			b := shell(`if [ $(cat $1) = B ]; then `+pause+`fi; head -c 77777 /dev/zero > out`, "{input}")
 			b.Inputs, b.Program.Outputs, b.Program.Merge = []*api.Input{r.input("a", "A"), r.input("b", "B")}, []string{"out"}, merge
-			r.runDamaging(b, 77777).ends(machineAtFault, errDamaged.Error())
+			r.runDamaging(b, 77777).ends(machineAtFault, local.ErrDamaged.Error())
 		})
 	}
 }

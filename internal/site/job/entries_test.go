@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/plan"
 )
 
 // ranged is a job over two files, each with 100 entries in Events, that lists the ranges that it is given.
@@ -71,7 +72,7 @@ func TestRangesOfOtherSizesGoOnAfterAReclaim(t *testing.T) {
 	m := newMachine(t)
 	b := ranged(m, `[ $TESS_ATTEMPT$2 != 11 ] || { echo cue >&2; sleep 60; }`)
 	m.reclaim(b, "cue", 2e9).ends(api.Outcome_OUTCOME_RECLAIMED, "")
-	m.runner.sizers = sizers{}
+	m.runner.sizers = plan.Sizers{}
 	m.run(b).tiles()
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -75,7 +76,7 @@ func (d *diskWatch) look(box *sandbox.Sandbox, probe bool) {
 
 // note takes any error of the pilot's own.
 func (d *diskWatch) note(err error) {
-	if diskFault(err) {
+	if fault.OfDisk(err) {
 		d.found.Add(1)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
 )
 
 // rot changes a file's bytes and keeps its size and date.
@@ -40,7 +41,7 @@ func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
 			b, paused := shell("cat /opt/env/table; true"), shell(pause)
 			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(files)}
 			paused.Software = b.GetSoftware()
-			r.runDisturbed(paused, Options{}, func(*Attempt) { r.harm(13, how) }).ends(machineAtFault, errDamaged.Error())
+			r.runDisturbed(paused, Options{}, func(*Attempt) { r.harm(13, how) }).ends(machineAtFault, local.ErrDamaged.Error())
 			r.run(b).gives(right)
 			// A new version must not take the damaged file from the old one.
 			r.harm(13, how)
@@ -56,7 +57,7 @@ func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
 	r.keepInputs(1<<20, time.Minute)
 	b := shell(pause, "{input}")
 	b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", 777))}
-	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, errDamaged.Error())
+	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
 	b.Program.Command[2] = "head -c 1 $1"
 	r.run(b).gives(map[string]string{"stdout": "a"})
 }
@@ -73,7 +74,7 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 				b.Program.Command[4] = "{slice}"
 			}
 			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(map[string]string{"table": "thirteen long"})}
-			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
+			r.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
 			if r.saved != nil {
 				t.Error("a step was saved")
 			}
@@ -86,7 +87,7 @@ func TestNothingIsKeptOfAShortRunWithRotInLargeSoftware(t *testing.T) {
 func TestNothingIsKeptOfAShortRunWithRotInALargeInput(t *testing.T) {
 	m, b := newMachine(t), shell(pause, "{input}")
 	b.Inputs = []*api.Input{m.input("a", "thirteen long")}
-	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
 }
 
 func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
@@ -94,14 +95,14 @@ func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
 	b.Bundle = r.tree(map[string]string{"d/": "", "d/note": "thirteen long"})
 	r.run(b).gives(map[string]string{"stdout": "thirteen long"})
 	r.harm(13, rot)
-	r.run(b).ends(machineAtFault, errDamaged.Error())
+	r.run(b).ends(machineAtFault, local.ErrDamaged.Error())
 	r.run(b).gives(map[string]string{"stdout": "thirteen long"})
 }
 
 func TestNothingIsKeptOfASliceWithRotInAnInputThatTheNextReadsToo(t *testing.T) {
 	m, b := newMachine(t), shell(`[ $1 = 0 ] || exec sleep 20; `+pause, "{slice}", "{input}")
 	b.Inputs, b.Program.Slices = []*api.Input{m.input("a", "thirteen long")}, 2
-	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, errDamaged.Error())
+	m.runDisturbed(b, Options{}, func(a *Attempt) { a.runner.store.HideRot(13, rot) }).ends(machineAtFault, local.ErrDamaged.Error())
 	if m.saved != nil {
 		t.Error("a step was saved")
 	}

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -152,7 +153,7 @@ func (m *machine) runWith(b *api.Binding, opts Options) outcome {
 // runHeard calls hear whenever the program writes to stderr, which is before it is started again.
 func (m *machine) runHeard(b *api.Binding, hear func(*sandbox.Sandbox) error) outcome {
 	var a *Attempt
-	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+	a = m.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 		if err := hear(a.box.Sandbox); err != nil {
 			m.t.Error(err)
 		}
@@ -188,7 +189,7 @@ func (m *machine) evict(b *api.Binding, cue string, notice time.Duration, move b
 	var deadline time.Time
 	o := m.runWith(b, Options{
 		Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }, Move: func() bool { return move }},
-		Stderr: writerFunc(func(p []byte) (int, error) {
+		Stderr: local.WriterFunc(func(p []byte) (int, error) {
 			if deadline.IsZero() && strings.Contains(string(p), cue) {
 				deadline = time.Now().Add(notice)
 				close(given)

@@ -11,6 +11,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/workdir"
 )
 
 // liveSaves takes the saves of a program that goes on running: on a signal it
@@ -18,7 +22,7 @@ import (
 type liveSaves struct {
 	a      *Attempt
 	record record
-	work   workdir
+	work   workdir.Dir
 	name   string
 	signal syscall.Signal
 	// last is the file last seen at the path. While it is open no other can get its inode.
@@ -37,10 +41,10 @@ func (a *Attempt) openLiveSaves(record record) (*liveSaves, error) {
 	}
 	l := &liveSaves{a: a, record: record, name: path.Clean(program.GetCheckpoint()), signal: unix.SignalNum("SIG" + program.GetSaveSignal())}
 	if l.signal == 0 {
-		return nil, blame("--save-signal %s names no signal", program.GetSaveSignal())
+		return nil, fault.Blame("--save-signal %s names no signal", program.GetSaveSignal())
 	}
 	var err error
-	if l.work, err = a.box.openWork(); err != nil {
+	if l.work, err = a.box.OpenWork(); err != nil {
 		return nil, err
 	}
 	return l, nil
@@ -86,7 +90,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	}
 	defer func() { f.Close() }()
 	if !info.Mode().IsRegular() {
-		return false, blame("with --save-signal the checkpoint must be one file, and %s is not", l.name)
+		return false, fault.Blame("with --save-signal the checkpoint must be one file, and %s is not", l.name)
 	}
 	if !l.isNew(f, info) {
 		return false, nil
@@ -97,22 +101,22 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	if cleared, err := l.cleared(); !cleared {
 		return false, err
 	}
-	if err := l.a.spool.checkSize(info.Size()); err != nil {
+	if err := l.a.spool.CheckSize(info.Size()); err != nil {
 		return false, err
 	}
-	state, err := l.a.spool.copy(l.name, f, info)
+	state, err := l.a.spool.Copy(l.name, f, info)
 	if after, statErr := f.Stat(); statErr != nil || after.Size() != info.Size() || !after.ModTime().Equal(info.ModTime()) || ctx.Err() != nil {
-		l.a.spool.drop([]file{state})
+		l.a.spool.Drop([]outputs.File{state})
 		return false, statErr
 	}
 	l.a.startProbation()
 	if err := cmp.Or(err, l.record.check()); err != nil {
 		return false, err
 	}
-	state.shape, l.doubted = shapeOf(info), nil
+	state.Shape, l.doubted = outputs.ShapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
 	l.a.box.Flush() // a resumed program will not print again what came before the rename
-	l.a.advance([]file{state}, position)
+	l.a.advance([]outputs.File{state}, position)
 	return true, nil
 }
 

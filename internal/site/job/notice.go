@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -57,7 +58,7 @@ func (n Notice) Before(ctx context.Context, share float64) (context.Context, con
 				deadline, end = d, d.Add(-min(time.Duration(share*float64(time.Until(d))), 5*time.Second))
 			}
 			if !time.Now().Before(end) {
-				cancel(reclaimed())
+				cancel(fault.Reclaimed())
 			}
 			select {
 			case <-time.After(min(time.Until(end), deadlineCheck)):

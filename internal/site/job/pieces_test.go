@@ -17,6 +17,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/local"
 )
 
 // cutJob is a job of three inputs in two slices each, and the parts of its finished pieces.
@@ -51,7 +52,7 @@ func (j *cutJob) piece(first, end uint32) *api.Binding {
 func (j *cutJob) finish(b *api.Binding, trim uint32) *api.Report {
 	j.t.Helper()
 	var a *Attempt
-	a = j.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+	a = j.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 		if trim > 0 && string(p) == "cue\n" {
 			a.Trim(trim)
 			must(j.t, os.WriteFile(a.box.Work()+"/go", nil, 0o644))

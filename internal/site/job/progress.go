@@ -9,64 +9,68 @@ import (
 
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/saves"
 )
 
-func (a *Attempt) finish(done finished) {
-	if a.giveBack(done.outputs) {
+func (a *Attempt) finish(done saves.Finished) {
+	if a.giveBack(done.Outputs) {
 		return
 	}
-	done.Printed, done.Ran = [2]int64{a.stdout.mark().written, a.stderr.mark().written}, a.ran
-	a.done = append(a.done, done)
-	a.setState(nil)
-	a.span.finish(done.End)
-	a.fitPart(done.outputs)
+	done.Printed, done.Ran = [2]int64{a.stdout.Mark().Written, a.stderr.Mark().Written}, a.progress.Ran
+	a.progress.Done = append(a.progress.Done, done)
+	a.progress.SetState(nil)
+	a.span.Finish(done.End)
+	a.fitPart(done.Outputs)
 }
 
 // A restartPoint is the last moment from which the program could start again.
 type restartPoint struct {
-	stdout, stderr logMark
+	stdout, stderr outputs.LogMark
 	ran            time.Duration
 }
 
 func (a *Attempt) markRestartPoint() {
-	a.restartPoint = restartPoint{a.stdout.mark(), a.stderr.mark(), a.ran}
-	a.meter.abandoned.take() // no read before it will be made again
+	a.restartPoint = restartPoint{a.stdout.Mark(), a.stderr.Mark(), a.progress.Ran}
+	a.meter.Abandoned.Take() // no read before it will be made again
 }
 
 // fallBack forgets all since the restartPoint.
 func (a *Attempt) fallBack() {
-	a.stdout.rewind(a.restartPoint.stdout)
-	a.stderr.rewind(a.restartPoint.stderr)
-	a.ran = a.restartPoint.ran
+	a.stdout.Rewind(a.restartPoint.stdout)
+	a.stderr.Rewind(a.restartPoint.stderr)
+	a.progress.Ran = a.restartPoint.ran
 }
 
 // advance takes a program's new state, and saves it.
-func (a *Attempt) advance(state []file, position time.Duration) {
-	a.position = position
-	a.setState(state)
+func (a *Attempt) advance(state []outputs.File, position time.Duration) {
+	a.progress.Position = position
+	a.progress.SetState(state)
 	a.markRestartPoint()
 	a.save()
 }
 
 // save starts saving the progress so far.
 func (a *Attempt) save() {
-	if a.stdout.failed() != nil || a.stderr.failed() != nil {
-		a.saver.forgo(a.position)
+	if a.stdout.Failed() != nil || a.stderr.Failed() != nil {
+		a.saver.Forgo(a.progress.Position)
 		return // a later attempt must not inherit a log with a hole
 	}
-	a.saver.offer(a.snapshot())
-	a.stale = nil
+	a.saver.Offer(a.snapshot())
+	a.progress.Stale = nil
 }
 
-func (a *Attempt) snapshot() *save {
-	return &save{progress: a.progress, sound: a.probation.wait, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
+func (a *Attempt) snapshot() *saves.Save {
+	return &saves.Save{Progress: a.progress, Sound: a.probation.wait, Logs: []parcel.Source{a.stdout.Snapshot(), a.stderr.Snapshot()}}
 }
 
 // saves reports whether the job has progress to keep, and somewhere to keep it.
 func (a *Attempt) saves() bool {
 	program := a.b.GetProgram()
 	beforeMerge := len(program.GetMerge()) > 0 && a.b.GetCheckpointCapability() != "" // an earlier release's leader gives none for that
-	return a.runner.cfg.Checkpoints != nil && !a.plan.gathers() && (a.plan.steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
+	return a.runner.cfg.Checkpoints != nil && !a.plan.Gathers() && (a.plan.Steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
 }
 
 // resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh.
@@ -74,26 +78,26 @@ func (a *Attempt) resume(ctx context.Context) error {
 	if !a.saves() || len(a.b.GetResume()) == 0 {
 		return nil
 	}
-	dir, err := a.spool.newPath()
+	dir, err := a.spool.NewPath()
 	if err != nil {
 		return err
 	}
 	loaded, err := a.runner.cfg.Checkpoints.Load(ctx, a.b.GetCheckpointCapability(), a.b.GetId(), a.b.GetResume(), dir)
-	var found *save
+	var found *saves.Save
 	if err == nil {
-		found, err = readSave(loaded.Manifest, dir)
+		found, err = saves.Read(loaded.Manifest, dir)
 		if _, ours := errors.AsType[*fs.PathError](err); ours {
 			return err // as below
 		}
 	}
 	if err == nil {
-		end, _ := a.span.limit()
-		err = found.confine(a.first, end, a.stdout.headMax)
+		end, _ := a.span.Limit()
+		err = found.Confine(a.progress.First, end, a.stdout.HeadMax)
 	}
 	if errors.Is(err, checkpoint.ErrOutOfReach) {
-		return ofGrid(err)
+		return fault.OfGrid(err)
 	}
-	if errors.Is(err, errDamaged) || errors.Is(err, parcel.ErrLocal) {
+	if errors.Is(err, local.ErrDamaged) || errors.Is(err, parcel.ErrLocal) {
 		return err // the save is sound, and another machine can take it up
 	}
 	if err != nil {
@@ -102,21 +106,21 @@ func (a *Attempt) resume(ctx context.Context) error {
 		}
 		return ctx.Err()
 	}
-	if err := found.appendLogs(a.stdout, a.stderr); err != nil {
+	if err := found.AppendLogs(a.stdout, a.stderr); err != nil {
 		return err
 	}
-	a.progress = found.progress
-	a.meter.noteSave(a.ran, sizeOf(a.state), false, false)
+	a.progress = found.Progress
+	a.meter.NoteSave(a.progress.Ran, outputs.SizeOf(a.progress.State), false, false)
 	// The loaded copy may be the last, or lie in a region that is about to go.
-	found.copyOf = &loaded.Version
-	a.saver.offer(found)
+	found.CopyOf = &loaded.Version
+	a.saver.Offer(found)
 	return nil
 }
 
-func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saver {
-	cfg := saverConfig{binding: a.b, spool: a.spool, meter: a.meter, settings: a.runner.cfg.Settings, abort: abort}
+func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saves.Saver {
+	cfg := saves.Config{Binding: a.b, Spool: a.spool, Meter: a.meter, Settings: a.runner.cfg.Settings, Abort: abort}
 	if a.saves() {
-		cfg.keeper = a.runner.cfg.Checkpoints
+		cfg.Keeper = a.runner.cfg.Checkpoints
 	}
-	return startSaver(ctx, cfg)
+	return saves.Start(ctx, cfg)
 }

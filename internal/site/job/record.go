@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -47,10 +49,10 @@ func (r record) check() error {
 	r.a.runner.disk.look(r.a.box.Sandbox, true)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
-	if err := cmp.Or(r.a.held.check(work), intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt()); err != nil {
+	if err := cmp.Or(r.a.setup.held.Check(work), local.Intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt()); err != nil {
 		return err
 	}
-	if r.a.box.signalled() {
+	if r.a.box.Signalled() {
 		return errSignalled
 	}
 	return nil
@@ -66,14 +68,14 @@ type probation struct {
 
 // startProbation follows a run's end or a live save. It takes in those before.
 func (a *Attempt) startProbation() {
-	var unread items
+	var unread local.Items
 	if a.inputs != nil {
 		unread = a.inputs.Unread()
 	}
 	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || len(unread) > 0
-	earlier, signalled, p := a.probation, a.box.signalled, &probation{over: make(chan struct{}), long: long}
+	earlier, signalled, p := a.probation, a.box.Signalled, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
-	reread := slices.Concat(unread, a.held).rereadLater()
+	reread := slices.Concat(unread, a.setup.held).RereadLater()
 	time.AfterFunc(sandbox.SignalSkew, func() {
 		if signalled() {
 			p.err = errSignalled
@@ -108,7 +110,7 @@ func (e ending) killedFromOutside() bool {
 // blameSignal turns an attempt's error into a reclaim if it came of a signal that the pilot has had too.
 func (a *Attempt) blameSignal(err error) error {
 	if errors.Is(err, errSignalled) && a.opts.Notice.comesSoon() {
-		return reclaimed()
+		return fault.Reclaimed()
 	}
 	return err
 }

@@ -16,13 +16,16 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/pace"
+	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
 )
 
 // runDisturbed runs b, and at the program's first cue calls disturb and then lets the program out of its pause.
 func (m *machine) runDisturbed(b *api.Binding, opts Options, disturb func(a *Attempt)) outcome {
 	var a *Attempt
-	opts.Stderr = writerFunc(func(p []byte) (int, error) {
+	opts.Stderr = local.WriterFunc(func(p []byte) (int, error) {
 		if strings.Contains(string(p), "cue") {
 			disturb(a)
 			_ = os.WriteFile(a.box.Work()+"/go", nil, 0o644) // it may have been killed
@@ -36,7 +39,7 @@ func (m *machine) runDisturbed(b *api.Binding, opts Options, disturb func(a *Att
 }
 
 // supervisorOf finds the parent of the program, which is the child of this process that has a child in the sandbox's folder.
-func supervisorOf(t testing.TB, box *cell) int {
+func supervisorOf(t testing.TB, box *workdir.Box) int {
 	work, _ := os.Stat(box.Work())
 	processes, _ := filepath.Glob("/proc/[0-9]*")
 	parent := func(pid int) int {
@@ -90,12 +93,12 @@ func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	m := newMachine(t)
 	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
-	a.saver, a.box = newSaver(t.Context(), a, abort), &cell{signalled: func() bool { return true }}
+	a.saver, a.box = newSaver(t.Context(), a, abort), &workdir.Box{Signalled: func() bool { return true }}
 	a.startProbation()
-	a.box.signalled = func() bool { return false }
+	a.box.Signalled = func() bool { return false }
 	a.startProbation()
 	a.save()
-	a.saver.flush(t.Context())
+	a.saver.Flush(t.Context())
 	if m.saved != nil || context.Cause(ctx) == nil {
 		t.Errorf("%d bytes were saved, and the attempt ended with %v", len(m.saved), context.Cause(ctx))
 	}
@@ -228,7 +231,7 @@ func TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut(t *testing.T) {
 	// The first time that the second step runs, it is stopped during a read, and then gives that up.
 	b := shell(`if [ $2 = 1 ] && [ $(curl -s $1 | head -c 1) = A ]; then curl -s $1 | { head -c 1 >/dev/null; echo cue >&2; sleep 4; }; echo short; else echo whole; fi`, "{input}", "{slice}")
 	b.Program.Stream, b.Program.Slices, b.Inputs = true, 2, []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
-	m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+	m.runWith(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.files[1] = "B" + m.files[1][1:]
@@ -243,7 +246,7 @@ func TestAStepThatWasStoppedForLongStartsAgain(t *testing.T) {
 	var stored atomic.Bool
 	m.onSave = func(context.Context) error {
 		if !stored.Load() {
-			time.Sleep(time.Second + 2*longStop)
+			time.Sleep(time.Second + 2*pace.LongStop)
 		}
 		stored.Store(true)
 		return nil

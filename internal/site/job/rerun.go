@@ -5,23 +5,26 @@ import (
 	"errors"
 	"time"
 
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/stream"
 )
 
 // runUnstopped repeats a run for as long as the grid spoils it in a way that must not count against the job: by a stop of ours,
 // or by holding up reads of ever more inputs. Each stop needs a new save, and the inputs are so many, so there is an end to that.
-func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) ([]file, error) {
+func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, error)) ([]outputs.File, error) {
 	for {
 		a.markRestartPoint()
 		a.stopped = false
-		reach := max(a.meter.abandoned.reach(), 1)
-		outputs, err := run()
+		reach := max(a.meter.Abandoned.Reach(), 1)
+		files, err := run()
 		gaveUp := errors.Is(err, stream.ErrGaveUp)
-		if !errors.Is(err, errStopped) && (!gaveUp || !a.stopped && a.meter.abandoned.reach() <= reach) {
-			return outputs, err
+		if !errors.Is(err, pace.ErrStopped) && (!gaveUp || !a.stopped && a.meter.Abandoned.Reach() <= reach) {
+			return files, err
 		}
 		if a.opts.Notice.given() {
-			return nil, reclaimed()
+			return nil, fault.Reclaimed()
 		}
 		a.fallBack()
 		if gaveUp {
@@ -37,16 +40,16 @@ func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) 
 
 // warmAbandoned comes before work is done again, which would be held up too for as long as the caches lack those bytes.
 func (a *Attempt) warmAbandoned(ctx context.Context) error {
-	return a.waitFor(ctx, a.meter.warmAbandoned)
+	return a.waitFor(ctx, a.meter.WarmAbandoned)
 }
 
 // catchUp returns when no save is overdue. A step that was started only to be stopped might end first, and so might the next.
 func (a *Attempt) catchUp(ctx context.Context) error {
-	for due := a.saver.due(); !due.IsZero() && time.Now().After(due); due = a.saver.due() {
+	for due := a.saver.Due(); !due.IsZero() && time.Now().After(due); due = a.saver.Due() {
 		select {
-		case <-a.saver.news:
+		case <-a.saver.News:
 		case <-a.opts.Notice.Given:
-			return reclaimed()
+			return fault.Reclaimed()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -86,7 +88,7 @@ func TestAProgramWhoseSaveWasSpoiltIsAskedSooner(t *testing.T) {
 	defer a.Close()
 	report, _ := a.Run(t.Context())
 	// The position of a save is a ceiling that no delay of the machine's can raise.
-	if at := a.saver.stored(); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || at == 0 || at >= 5*time.Second {
+	if at := a.saver.Stored(); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || at == 0 || at >= 5*time.Second {
 		t.Errorf("it saved after %v, and ended with %v", at, report)
 	}
 }
@@ -114,7 +116,7 @@ t=$(date +%s); while [ $n -lt 30 ]; do sleep 0.05; n=$((n+1)); u=$t; t=$(date +%
 			var stored atomic.Bool
 			m.onSave = func(context.Context) error {
 				if !stored.Swap(true) {
-					time.Sleep(4 * longStop)
+					time.Sleep(4 * pace.LongStop)
 				}
 				return nil
 			}
@@ -125,7 +127,7 @@ t=$(date +%s); while [ $n -lt 30 ]; do sleep 0.05; n=$((n+1)); u=$t; t=$(date +%
 
 func TestASlowStarterWithSlowSavesGetsAnIntervalOfWorkFromEachStart(t *testing.T) {
 	m := newMachine(t, longStopsCount)
-	m.onSave = func(context.Context) error { time.Sleep(3 * longStop / 2); return nil }
+	m.onSave = func(context.Context) error { time.Sleep(3 * pace.LongStop / 2); return nil }
 	// It answers only once it has started, after its first event.
 	b := savingLive(`trap 'asked=1' USR1; n=$(cat ckpt/n 2>/dev/null || echo 0); sleep 1.5
 while [ $n -lt 200 ]; do n=$((n+1)); [ -z "$asked" ] || { asked=; echo $n >new; mv new ckpt/n; sleep 5; }; done; echo $n >out`)
@@ -146,7 +148,7 @@ func TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept(t *tes
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t, longStopsCount)
-			m.onSave = func(context.Context) error { time.Sleep(2 * longStop); return nil }
+			m.onSave = func(context.Context) error { time.Sleep(2 * pace.LongStop); return nil }
 			b := savingLive(c.script + `
 [ $n != 2 ] || [ -n "$asked" ] || { sleep 2 & wait $!; [ -n "$asked" ] || { echo $n >out; exit; }; }
 until [ $asked ]; do sleep 0.01; done; echo $((n+1)) >new; mv new ckpt/n; sleep 600`)
@@ -166,10 +168,10 @@ func TestAStartThatEndsJustAfterAnIntervalIsTimedToo(t *testing.T) {
 trap : USR1; echo >&2; sleep 8.2; echo >new; mv new ckpt/n; sleep 600`)
 	b.Program.SaveEveryS = 8
 	var a *Attempt
-	a = m.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+	a = m.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 		return len(p), os.WriteFile(a.box.Inputs()+"/timed", nil, 0o644)
 	})})
-	a.pace.Barren = barrenRuns
+	a.pace.Barren = pace.BarrenRuns
 	if m.finish(a).gives(map[string]string{"out": "\n"}); a.pace.Startup < 4*time.Second {
 		t.Errorf("its start is taken to last %s", a.pace.Startup)
 	}

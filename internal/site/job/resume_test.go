@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/waittest"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -34,7 +35,7 @@ func TestAProgramWaitsForCachesThatAreRestarting(t *testing.T) {
 				ahead.Store(ticks.Load() - first.Load())
 				return errors.New("connection refused")
 			}
-			m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+			m.runWith(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 				ticks.Add(int64(strings.Count(string(p), ".")))
 				return len(p), nil
 			})}).gives(map[string]string{"out": "150\n"})

@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/units"
 )
@@ -18,7 +20,7 @@ import (
 // ending is how a run of the program ended by itself.
 type ending struct {
 	sandbox.Result
-	runSummary
+	pace.Summary
 	cutShort  syscall.Signal // the signal of ours that may have ended it before its work was done
 	lastWords string         // the last line on its stderr
 }
@@ -43,13 +45,13 @@ func (e ending) failure() error {
 	if e.code() == 0 {
 		return nil
 	}
-	f := blame("the program %s", e.how())
+	f := fault.Blame("the program %s", e.how())
 	if e.StartError != "" {
-		f.reason = e.StartError
+		f.Reason = e.StartError
 	} else if e.lastWords != "" {
-		f.reason += ": " + e.lastWords
+		f.Reason += ": " + e.lastWords
 	}
-	f.exitCode = e.code()
+	f.ExitCode = e.code()
 	return f
 }
 
@@ -58,7 +60,7 @@ func (e ending) failure() error {
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
 	return a.runWith(ctx, args, saveAfter, func(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
-		cmd, err := a.inImage(cmd)
+		cmd, err := a.setup.inImage(a.box, cmd)
 		if err != nil {
 			return sandbox.Result{}, err
 		}
@@ -78,7 +80,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
-	if a.box.signalled() {
+	if a.box.Signalled() {
 		return ending{}, errSignalled
 	}
 	record := a.startRecord(ctx)
@@ -89,12 +91,12 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	defer w.live.close()
 	defer a.inputs.Begin(kill)()
 	defer func() {
-		if !a.resident.up() {
+		if !a.resident.Up() {
 			a.inputs.End()
 		}
 	}()
 	a.stopped = a.inputs.StopAt(w.pace.Until()) || a.stopped
-	before := a.stderr.mark().written
+	before := a.stderr.Mark().Written
 	until := w.pace.Until()
 	var watching sync.WaitGroup
 	watching.Go(func() {
@@ -104,14 +106,14 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := carryOut(ctx, sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.mostThreads(), Until: until,
+		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.plan.MostThreads(), Until: until,
 		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
 	})
 	close(w.done)
 	watching.Wait()
 	a.inputs.Settle(ctx)
-	a.meter.ran(result)
-	end := ending{Result: result, runSummary: w.pace.End(), lastWords: a.stderr.lastLine(before)}
+	a.meter.Ran(result)
+	end := ending{Result: result, Summary: w.pace.End(), lastWords: a.stderr.LastLine(before)}
 	if result.Terminated {
 		end.cutShort = syscall.SIGTERM
 	}
@@ -126,16 +128,13 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	case err != nil:
 		return end, err
 	case result.OutOfMemory:
-		return end, failf(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
+		return end, fault.New(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
 	case result.Breach != "":
-		return end, blame("the program %s", result.Breach)
+		return end, fault.Blame("the program %s", result.Breach)
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
 	case end.killedFromOutside() && a.opts.Notice.comesSoon():
-		return end, reclaimed()
+		return end, fault.Reclaimed()
 	}
 	return end, nil
 }
-
-// mostThreads is far above what sound programs start, even those that go by the machine's cores.
-func (a *Attempt) mostThreads() int { return 4096 + 1024*int(a.b.GetNeeds().GetResources().GetCores()) }

@@ -3,6 +3,8 @@
 //
 // It knows nothing of leases or commits. A pilot runs its bindings with it, and
 // `tess run-local` a rehearsal.
+//
+// The packages below it know nothing of an Attempt, which only joins them. record.go is the one gate on a run's work.
 package job
 
 import (
@@ -12,12 +14,23 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/entries"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/image"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/pace"
+	"example.org/tess/internal/site/job/plan"
+	"example.org/tess/internal/site/job/saves"
+	"example.org/tess/internal/site/job/stayup"
+	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
 // Checkpoints keeps progress away from this machine.
-type Checkpoints = keeper
+type Checkpoints = saves.Keeper
+
+// A PartLoader unpacks a finished piece for a merge.
+type PartLoader = saves.PartLoader
 
 // Config is what all attempts on a machine share.
 type Config struct {
@@ -51,16 +64,16 @@ type Config struct {
 
 // Runner starts attempts. It is safe for concurrent use.
 type Runner struct {
-	late     lateness
+	late     pace.Lateness
 	disk     diskWatch
 	silences silences
 	cfg      Config
 	streams  stream.Server
-	store    *store
+	store    *local.Store
 	counter  entries.Counter
-	sizers   sizers
-	boxes    *boxes
-	parking  parking
+	sizers   plan.Sizers
+	boxes    *workdir.Boxes
+	parking  stayup.Parking
 }
 
 // NewRunner prepares cfg.Dir.
@@ -68,38 +81,38 @@ func NewRunner(cfg Config) (*Runner, error) {
 	if err := sandbox.RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
-	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, answerTime), cmp.Or(cfg.MountTime, 30*time.Second)
+	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, pace.AnswerTime), cmp.Or(cfg.MountTime, 30*time.Second)
 	r := &Runner{cfg: cfg}
 	r.streams.Slack = cfg.StreamSlack
-	r.boxes = newBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
+	r.boxes = workdir.NewBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
 	var err error
-	r.store, err = newStore(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)
+	r.store, err = local.New(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)
 	return r, err
 }
 
 // Backlog is how many bytes have yet to come of the inputs that are being fetched.
-func (r *Runner) Backlog() int64 { return r.store.pending() }
+func (r *Runner) Backlog() int64 { return r.store.Pending() }
 
 // Close is called once every attempt has been closed.
 func (r *Runner) Close() {
-	r.parking.close()
-	r.store.close()
+	r.parking.Close()
+	r.store.Close()
 	r.streams.Close()
 }
 
 // Explain sets report's outcome, exit code and reason from the error that ended its attempt.
-func Explain(report *api.Report, err error) { explain(report, err) }
+func Explain(report *api.Report, err error) { fault.Explain(report, err) }
 
 // GridFault marks err as never the job's own, however often the job meets it.
-func GridFault(err error) error { return ofGrid(err) }
+func GridFault(err error) error { return fault.OfGrid(err) }
 
 // FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
 func FirstCommand(b *api.Binding) ([]string, error) {
-	p := newPlan(b)
-	if p.steps() == 0 {
-		return p.words, nil
+	p := plan.New(b)
+	if p.Steps() == 0 {
+		return p.Words, nil
 	}
-	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
+	return p.Command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
 }
 
 // OptionalMounts is all that jobs may have shown to them beyond the pilot's mounts, given its repositories' folders and its Apptainer, if any.
@@ -109,7 +122,7 @@ func OptionalMounts(cvmfs map[string]string, apptainer string) map[string]string
 		mounts[CVMFSRoot+repo] = dir
 	}
 	if apptainer != "" {
-		for _, path := range apptainerFiles(apptainer, homes()) {
+		for _, path := range image.Files(apptainer, image.Homes()) {
 			mounts[path] = path
 		}
 	}

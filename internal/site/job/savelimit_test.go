@@ -14,6 +14,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -44,7 +46,7 @@ func TestAProgramWaitsForASlowSave(t *testing.T) {
 				}
 				return nil
 			}
-			m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+			m.runWith(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 				ticks.Add(int64(strings.Count(string(p), ".")))
 				return len(p), nil
 			})}).gives(map[string]string{"out": "150\n"})
@@ -71,12 +73,12 @@ func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 	for _, c := range []struct {
 		stop time.Duration
 		move bool
-	}{{longStop / 4, true}, {longStop / 4, false}, {2 * longStop, true}, {2 * longStop, false}} {
+	}{{pace.LongStop / 4, true}, {pace.LongStop / 4, false}, {2 * pace.LongStop, true}, {2 * pace.LongStop, false}} {
 		t.Run(fmt.Sprint(c.stop, " move ", c.move), func(t *testing.T) {
 			m, b := newMachine(t, longStopsCount), tickers()["live"]
 			b.Program.Command[2] = `trap 'echo saved > ckpt/n; exit 85' TERM; ` + strings.Replace(b.GetProgram().GetCommand()[2], "150", "100000", 1)
 			var lead time.Duration // for which it runs on once the save has begun
-			if c.stop < longStop && !c.move {
+			if c.stop < pace.LongStop && !c.move {
 				// Only a move waits for the answer. A reclaim allows a sixteenth of an interval, which must do on a busy machine.
 				b.Program.SaveEveryS, lead = 32, 2*time.Second
 			}
@@ -91,7 +93,7 @@ func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 			}
 			notice := Notice{Given: given, Deadline: func() time.Time { return deadline }, Move: func() bool { return c.move }}
 			m.runWith(b, Options{Notice: notice}).ends(reclaimedOutcome, "reclaimed")
-			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "saved\n") != (c.stop < longStop) {
+			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "saved\n") != (c.stop < pace.LongStop) {
 				t.Errorf("the last save is %q", m.saved)
 			}
 		})
@@ -186,7 +188,7 @@ func TestStepsWaitForASlowSave(t *testing.T) {
 					}
 					return nil
 				}
-				m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+				m.runWith(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
 					ticks.Add(int64(strings.Count(string(p), ".")))
 					return len(p), nil
 				})}).gives(map[string]string{"out": strings.Repeat("\n", steps)})

@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -70,7 +71,7 @@ func TestADamagedTreeIsFetchedAgain(t *testing.T) {
 	if err := os.WriteFile(notes[0], []byte("wrong"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	m.run(b).ends(machineAtFault, errDamaged.Error())
+	m.run(b).ends(machineAtFault, local.ErrDamaged.Error())
 	m.run(b).gives(map[string]string{"stdout": "whole"})
 }
 

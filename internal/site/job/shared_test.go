@@ -8,6 +8,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/waittest"
+	"example.org/tess/internal/site/job/inputs"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -88,12 +89,12 @@ func TestJobsThatAreNotIsolatedShareNoFile(t *testing.T) {
 
 func TestTheNextInputsArriveWhileAStepRunsButNotAll(t *testing.T) {
 	m, b := newMachine(t), shell("sleep 600", "{input}")
-	for range aheadFiles + 2 {
+	for range inputs.AheadFiles + 2 {
 		b.Inputs = append(b.Inputs, m.input("a", "data"))
 	}
 	m.start(b)
-	waittest.Until(t, "those ahead are fetched", func() bool { return m.fetches(b.GetInputs()[aheadFiles]) == 1 })
-	if m.fetches(b.GetInputs()[aheadFiles+1]) > 0 {
+	waittest.Until(t, "those ahead are fetched", func() bool { return m.fetches(b.GetInputs()[inputs.AheadFiles]) == 1 })
+	if m.fetches(b.GetInputs()[inputs.AheadFiles+1]) > 0 {
 		t.Error("it fetched them all")
 	}
 }

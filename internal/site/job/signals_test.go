@@ -7,6 +7,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.org/tess/internal/site/job/pace"
 )
 
 // pauseAlone is pause, with no second process.
@@ -43,11 +45,11 @@ func TestALiveSaveIsNotKeptIfASignalComesJustAfterIt(t *testing.T) {
 	must(t, err)
 	defer live.close()
 	var asked atomic.Int32
-	a.box.signalled = func() bool { return asked.Add(1) > 1 } // the check as the save is taken finds none
+	a.box.Signalled = func() bool { return asked.Add(1) > 1 } // the check as the save is taken finds none
 	must(t, os.WriteFile(a.box.Work()+"/ckpt/n", []byte("1"), 0o644))
-	for taken := false; !taken && err == nil; time.Sleep(shortestNap) { // another test's fork may hold the file open
+	for taken := false; !taken && err == nil; time.Sleep(pace.ShortestNap) { // another test's fork may hold the file open
 		if taken, err = live.take(ctx, time.Second); taken {
-			a.saver.flush(t.Context())
+			a.saver.Flush(t.Context())
 		}
 	}
 	if m.saved != nil || asked.Load() < 2 {

@@ -3,20 +3,17 @@ package job
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/job/fault"
 )
 
 // A look at a network's folder never returns while its server hangs, and --time counts only the program.
 // So what comes before a program's start is done in a goroutine that the attempt can leave behind.
 
-const errSilent = hostError("a file system of this machine does not answer")
+const errSilent = fault.Host("a file system of this machine does not answer")
 
 // silences notes the looks that were left behind, so that later jobs do not each wait as long and leave another.
 type silences struct {
@@ -54,9 +51,9 @@ func (s *silences) clear(key string) {
 
 // unlessSilent returns what look does, or an error if that takes a lease and Config.MountTime. what names the folders
 // that it looks at. undo, if set, gets a result that comes too late.
-func unlessSilent[T any](a *Attempt, what string, look func() (T, error), undo func(T)) (none T, _ error) {
+func unlessSilent[T any](s *setup, what string, look func() (T, error), undo func(T)) (none T, _ error) {
 	const tick, afterNotice = 100 * time.Millisecond, 3 * time.Second
-	cfg, silent := &a.runner.cfg, &a.runner.silences
+	cfg, silent := &s.runner.cfg, &s.runner.silences
 	patience := max(api.Duration(cfg.Settings().GetLeaseS()), cfg.MountTime)
 	pause, overdue := 10*patience, fmt.Errorf("%w: the pilot waited in vain for %s", errSilent, what)
 	if !silent.admit(what, pause) {
@@ -77,8 +74,8 @@ func unlessSilent[T any](a *Attempt, what string, look func() (T, error), undo f
 			return result, err
 		case <-time.After(tick):
 		}
-		if waited >= afterNotice && a.opts.Notice.given() {
-			why = reclaimed()
+		if waited >= afterNotice && s.notice.given() {
+			why = fault.Reclaimed()
 			break
 		}
 	}
@@ -92,10 +89,4 @@ func unlessSilent[T any](a *Attempt, what string, look func() (T, error), undo f
 		silent.clear(what)
 	}()
 	return none, why
-}
-
-// buildBox returns a sandbox that is ready to run programs.
-func (a *Attempt) buildBox(t sandbox.Tenant) (*cell, error) {
-	folders := slices.Concat([]string{"each --mount"}, slices.Sorted(maps.Values(t.Mounts)), slices.Sorted(maps.Keys(t.Software)))
-	return unlessSilent(a, "a sandbox that shows "+strings.Join(folders, ", "), func() (*cell, error) { return a.runner.boxes.acquire(t) }, (*cell).discard)
 }

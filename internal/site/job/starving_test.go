@@ -10,7 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
-	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/job/fault"
 )
 
 // A dripping source sends a byte after each gap.
@@ -51,8 +51,8 @@ func TestJobsWhoseSentFilesDoNotComeGiveUpTheirSlotsTogether(t *testing.T) {
 			for range 3 {
 				jobs.Go(func() {
 					report := &api.Report{}
-					if err := r.NewAttempt(b, Options{}).bringSoftware(t.Context(), &sandbox.Tenant{}); err != nil {
-						explain(report, err)
+					if err := r.NewAttempt(b, Options{}).setup.bringSoftware(t.Context()); err != nil {
+						fault.Explain(report, err)
 					}
 					ended := &api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}
 					if ended.GotNoSoftware() != c.yields || ended.Starved() || !c.yields && ended.GetReason() != "" || c.yields && time.Since(began) != c.yieldAfter {

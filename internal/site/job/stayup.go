@@ -9,60 +9,56 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/plan"
+	"example.org/tess/internal/site/job/stayup"
 	"example.org/tess/internal/site/sandbox"
 )
 
-// residentEnv leaves out the variables that would go stale in a program that outlives its attempt.
-func (a *Attempt) residentEnv() []string {
-	return slices.DeleteFunc(slices.Clone(a.env), func(setting string) bool {
-		name, _, _ := strings.Cut(setting, "=")
-		return slices.Contains([]string{"TESS_JOB", "TESS_PIECE", "TESS_ATTEMPT"}, name)
-	})
-}
-
 // runResident has the program that stays up do the steps from step up to end, and returns their outputs.
-func (a *Attempt) runResident(ctx context.Context, step, end int) (outputs []file, err error) {
-	first, last := a.counted.between(step, end)
+func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outputs.File, err error) {
+	first, last := a.counted.Between(step, end)
 	slice, input := 0, ""
 	if a.b.GetProgram().GetSlices() > 0 {
-		slice, _ = a.plan.sliceOf(step)
+		slice, _ = a.plan.SliceOf(step)
 	}
-	if i, _ := a.plan.inputs(step); a.plan.listed.PerInput {
+	if i, _ := a.plan.Inputs(step); a.plan.Listed.PerInput {
 		input = a.inputs.Name(i)
 	}
 	if strings.Contains(input, "\n") {
-		return nil, blame("a program that stays up cannot be given a file with a line break in its name, except with --stream")
+		return nil, fault.Blame("a program that stays up cannot be given a file with a line break in its name, except with --stream")
 	}
 	line := fmt.Sprint(a.b.GetId().GetJob(), slice, first, last) + " " + input
 
-	fresh := !a.resident.up()
-	if err = a.serve(ctx, step, line); errors.Is(err, errLeft) && !fresh {
+	fresh := !a.resident.Up()
+	if err = a.serve(ctx, step, line); errors.Is(err, stayup.ErrLeft) && !fresh {
 		err = a.serve(ctx, step, line)
 	}
-	if errors.Is(err, errLeft) {
-		err = blame("the program ended without taking a step: with --stay-up it must loop over tess.steps(), or read $TESS_STEP")
+	if errors.Is(err, stayup.ErrLeft) {
+		err = fault.Blame("the program ended without taking a step: with --stay-up it must loop over tess.steps(), or read $TESS_STEP")
 	}
 	if err == nil {
-		outputs, err = a.collectStep(step)
+		files, err = a.collectStep(step)
 	}
-	if err == nil && a.resident.up() {
-		err = takeAway(a.box, outputs)
+	if err == nil && a.resident.Up() {
+		err = outputs.TakeAway(a.box, files)
 	}
 	if err != nil {
-		a.resident.stop()
+		a.resident.Stop()
 	}
-	return outputs, err
+	return files, err
 }
 
 // serve gives a step to the program, which it starts in a clean directory if it is not up.
 func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	var args []string
-	if !a.resident.up() {
-		a.resident.stop()
+	if !a.resident.Up() {
+		a.resident.Stop()
 		a.resident = nil
 		a.inputs.End()
 		var err error
-		if args, err = a.plan.residentCommand(step, a.inputs.Name); err != nil {
+		if args, err = a.plan.ResidentCommand(step, a.inputs.Name); err != nil {
 			return err
 		}
 		if err := a.populate(nil); err != nil {
@@ -72,12 +68,12 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	started := a.startsAgain()
 	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (_ sandbox.Result, err error) {
 		if a.resident == nil {
-			cmd.Env = a.residentEnv()
-			if a.resident, err = startResident(a.box, cmd, a.inImage); err != nil {
+			cmd.Env = plan.ForResident(a.env)
+			if a.resident, err = stayup.Start(a.box, cmd, a.setup.inImage); err != nil {
 				return sandbox.Result{}, err
 			}
 		}
-		return a.resident.serve(ctx, line, cmd, started)
+		return a.resident.Serve(ctx, line, cmd, started)
 	})
 	if err != nil {
 		return err
@@ -88,7 +84,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 // startsAgain keeps the time up to the call of started from counting against --time, if the program is only started because the job
 // was cut. A start that outlasts the whole limit counts from there on.
 func (a *Attempt) startsAgain() (started func()) {
-	if a.first == 0 || a.resident != nil || a.freeUntil.Load() != nil || len(a.done) > 0 {
+	if a.progress.First == 0 || a.resident != nil || a.freeUntil.Load() != nil || len(a.progress.Done) > 0 {
 		return func() {}
 	}
 	latest := time.Now().Add(api.Duration(a.b.GetNeeds().GetTimeS()))
@@ -102,42 +98,41 @@ func (a *Attempt) startsAgain() (started func()) {
 
 // residentKey is the same for two attempts only if they would start the same program in the same way.
 func (a *Attempt) residentKey() string {
-	key := fmt.Sprintf("%q %q %q %q %v %p %d", a.plan.words, a.b.GetDataset(), a.b.GetLabels(), a.residentEnv(),
-		a.shows, a.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
-	if len(a.b.GetInputs()) > 0 && !a.plan.listed.PerInput {
-		return key + a.spool.dir // its arguments name this attempt's inputs
+	key := fmt.Sprintf("%q %q %q %q %v %p %d", a.plan.Words, a.b.GetDataset(), a.b.GetLabels(), plan.ForResident(a.env),
+		a.setup.tenant, a.setup.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
+	if len(a.b.GetInputs()) > 0 && !a.plan.Listed.PerInput {
+		return key + a.spool.Dir // its arguments name this attempt's inputs
 	}
-	if slices.ContainsFunc(a.plan.words, func(word string) bool { return strings.Contains(word, "{job}") }) {
+	if slices.ContainsFunc(a.plan.Words, func(word string) bool { return strings.Contains(word, "{job}") }) {
 		return key + fmt.Sprint(" job ", a.b.GetId().GetJob())
 	}
 	return key
 }
 
 // acquire gets the attempt a sandbox: that of a waiting resident of its own kind, or else an empty one.
-func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
-	a.shows = tenant
-	if a.plan.staysUp() {
+func (a *Attempt) acquire() (err error) {
+	if a.plan.StaysUp() {
 		key := a.residentKey()
-		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
-			a.resident, a.box = p.resident, p.box
-			p.held.release()
+		if p := a.runner.parking.Take(func(p *stayup.Parked) bool { return p.Key == key }); p != nil {
+			a.resident, a.box = p.Resident, p.Box
+			p.Held.Release()
 			return nil
 		}
 	}
 	// The attempt may have been given the memory that a resident holds. A merge is brief, and its task may go on.
-	if p := a.runner.parking.take(func(p *parked) bool { return !a.plan.gathers() || p.task != a.b.GetId().GetTask() }); p != nil {
-		a.runner.parking.end(p)
+	if p := a.runner.parking.Take(func(p *stayup.Parked) bool { return !a.plan.Gathers() || p.Task != a.b.GetId().GetTask() }); p != nil {
+		a.runner.parking.End(p)
 	}
-	a.box, err = a.buildBox(a.shows)
+	a.box, err = a.setup.buildBox(a.setup.tenant)
 	return err
 }
 
 // setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.
 func (a *Attempt) setAside() (err error) {
-	if !a.resident.up() {
+	if !a.resident.Up() {
 		return nil
 	}
-	a.box, err = a.buildBox(a.shows)
+	a.box, err = a.setup.buildBox(a.setup.tenant)
 	return err
 }
 
@@ -148,15 +143,15 @@ func (a *Attempt) park() {
 	if r == nil {
 		return
 	}
-	r.runUntil(time.Time{})
-	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), held: a.held}
-	a.held = nil
-	if a.box == r.box {
+	r.RunUntil(time.Time{})
+	p := &stayup.Parked{Resident: r, Key: a.residentKey(), Task: a.b.GetId().GetTask(), Held: a.setup.held}
+	a.setup.held = nil
+	if a.box == r.Box {
 		a.box = nil
 	}
-	if !a.opts.Notice.given() && r.readyForAnother() {
-		a.runner.parking.add(p)
+	if !a.opts.Notice.given() && r.ReadyForAnother() {
+		a.runner.parking.Add(p)
 	} else {
-		a.runner.parking.end(p)
+		a.runner.parking.End(p)
 	}
 }

@@ -38,7 +38,7 @@ func TestAProgramStaysUpForTheNextJobOfItsTask(t *testing.T) {
 		change()
 		m.run(b).gives(map[string]string{"out": "1 4A\n2 4B\n"})
 	}
-	if n := m.runner.parking.count(); n > 1 {
+	if n := m.runner.parking.Count(); n > 1 {
 		t.Errorf("%d programs wait for one slot", n)
 	}
 }

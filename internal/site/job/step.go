@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -15,16 +18,16 @@ const exitSaved = 85
 var errSavesLost = errors.New("each time the program left a read that the caches had held up, so it is now asked to save less often")
 
 // runStep runs the program for the steps from step up to end, through all its saves and restarts, and returns its outputs.
-func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
-	a.saver.warm()
-	return a.runUnstopped(ctx, func() ([]file, error) { return a.tryStep(ctx, step, end) })
+func (a *Attempt) runStep(ctx context.Context, step, end int) ([]outputs.File, error) {
+	a.saver.Warm()
+	return a.runUnstopped(ctx, func() ([]outputs.File, error) { return a.tryStep(ctx, step, end) })
 }
 
-func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
-	if a.plan.staysUp() {
+func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]outputs.File, error) {
+	if a.plan.StaysUp() {
 		return a.runResident(ctx, step, end)
 	}
-	args, err := a.plan.command(step, a.inputs.Name, a.counted.placeholders(step, end)...)
+	args, err := a.plan.Command(step, a.inputs.Name, a.counted.Placeholders(step, end)...)
 	if err != nil {
 		return nil, err
 	}
@@ -45,7 +48,7 @@ func (a *Attempt) runOnce(ctx context.Context, args []string, result string) err
 		return err
 	}
 	if result != "" {
-		if err := a.box.makeWayFor(result); err != nil {
+		if err := a.box.MakeWayFor(result); err != nil {
 			return err
 		}
 	}
@@ -60,13 +63,13 @@ func (a *Attempt) runOnce(ctx context.Context, args []string, result string) err
 // sandbox and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	for series := a.pace.Begin(); ; {
-		if err := a.populate(a.state); err != nil {
+		if err := a.populate(a.progress.State); err != nil {
 			return err
 		}
 		if a.pace.TimesStart() {
 			_, err := a.run(ctx, args, a.pace.Every)
 			a.pace.Barren++
-			return cmp.Or(err, errStopped) // however it ends, it is to start again
+			return cmp.Or(err, pace.ErrStopped) // however it ends, it is to start again
 		}
 		end, err := a.run(ctx, args, series.Interval())
 		saved := false
@@ -76,7 +79,7 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		switch {
 		case errors.Is(err, stream.ErrGaveUp) && end.Terminated && end.ExitCode == exitSaved && !a.opts.Notice.given():
 			if series.Lost() {
-				a.meter.noteUnsaved(errSavesLost)
+				a.meter.NoteUnsaved(errSavesLost)
 			}
 			a.fallBack()
 			if err := a.warmAbandoned(ctx); err != nil {
@@ -87,11 +90,11 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		case saved:
 			series.Saved()
 		case end.cutShort == 0 && end.ExitCode != exitSaved:
-			a.position = end.Position
+			a.progress.Position = end.Position
 			return end.failure()
 		case a.opts.Notice.given(): // it may have had no time to get anywhere
-		case series.Missed(miss{
-			Ran: a.ran - a.restartPoint.ran, AfterSignal: end.AfterSignal, HasState: len(a.state) > 0,
+		case series.Missed(pace.Miss{
+			Ran: a.progress.Ran - a.restartPoint.ran, AfterSignal: end.AfterSignal, HasState: len(a.progress.State) > 0,
 			CutShort: end.cutShort != 0, Claimed: end.ExitCode == exitSaved, Clean: end.ExitCode == 0,
 		}):
 			return end.didNotSave(a.b.GetProgram().GetCheckpoint())
@@ -99,41 +102,41 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 			a.fallBack() // whatever it wrote since its last save may be partial
 		}
 		if a.opts.Notice.given() {
-			return reclaimed()
+			return fault.Reclaimed()
 		}
 	}
 }
 
 func (e ending) didNotSave(path string) error {
-	f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", e.how(), exitSaved)
+	f := fault.Blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", e.how(), exitSaved)
 	if e.ExitCode == exitSaved {
-		f = blame("the program exited %d without changing its state in %s", exitSaved, path)
+		f = fault.Blame("the program exited %d without changing its state in %s", exitSaved, path)
 	} else if !e.Terminated {
-		f = blame("the program %s: it must catch its --save-signal", e.how())
+		f = fault.Blame("the program %s: it must catch its --save-signal", e.how())
 	}
-	f.exitCode = e.code()
+	f.ExitCode = e.code()
 	return f
 }
 
 // keepState takes the state that a program has just written and saves it. It reports whether the run got anywhere.
 func (a *Attempt) keepState(end ending) (bool, error) {
-	state, err := a.spool.listState(a.box, a.b.GetProgram().GetCheckpoint())
+	state, err := a.spool.ListState(a.box, a.b.GetProgram().GetCheckpoint())
 	if err != nil {
 		return false, fmt.Errorf("checkpoint: %w", err)
 	}
-	changed, err := differ(a.state, state)
+	changed, err := outputs.Differ(a.progress.State, state)
 	if err == nil && changed && len(state) > 0 {
 		a.advance(state, end.Position)
 		return true, nil
 	}
-	a.spool.drop(state)
+	a.spool.Drop(state)
 	return end.LiveSaves > 0, err
 }
 
 // populate empties the sandbox, and puts in what was sent and the given state.
-func (a *Attempt) populate(state []file) error {
-	if err := a.box.putSent(a.bundle); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
+func (a *Attempt) populate(state []outputs.File) error {
+	if err := a.box.PutSent(a.setup.bundle); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
 	}
-	return restore(a.box, a.b.GetProgram().GetCheckpoint(), state)
+	return outputs.Restore(a.box, a.b.GetProgram().GetCheckpoint(), state)
 }

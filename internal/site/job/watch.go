@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/units"
 )
@@ -15,7 +18,7 @@ import (
 type watch struct {
 	a        *Attempt
 	record   record
-	pace     *pacedRun
+	pace     *pace.Run
 	live     *liveSaves     // nil unless it saves without exiting
 	signal   syscall.Signal // by which it is asked to save
 	steering chan sandbox.Steer
@@ -27,7 +30,7 @@ type watch struct {
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
 	w = &watch{a: a, record: record, signal: syscall.SIGTERM, steering: make(chan sandbox.Steer), done: make(chan struct{})}
-	w.pace = a.pace.Start(interval, a.position, a.meter.stalled(), w.facts())
+	w.pace = a.pace.Start(interval, a.progress.Position, a.meter.Stalled(), w.facts())
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
 	}
@@ -39,17 +42,19 @@ func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err
 	return w, err
 }
 
-func (w *watch) facts() facts {
+func (w *watch) facts() pace.Facts {
 	a := w.a
 	notice := a.opts.Notice.given()
-	return facts{
-		Now: time.Now(), Stored: a.saver.stored(), Due: a.saver.due(), Notice: notice, Move: notice && a.opts.Notice.moves(),
+	return pace.Facts{
+		Now: time.Now(), Stored: a.saver.Stored(), Due: a.saver.Due(), Notice: notice, Move: notice && a.opts.Notice.moves(),
 		Listens: func() bool { return a.box.Listens(w.signal) },
 	}
 }
 
 // spent is the run time that counts toward the job's limit.
-func (a *Attempt) spent() time.Duration { return a.ran + api.Duration(a.b.GetPiece().GetSpentS()) }
+func (a *Attempt) spent() time.Duration {
+	return a.progress.Ran + api.Duration(a.b.GetPiece().GetSpentS())
+}
 
 // loop returns when the run has ended, or with the reason why it must.
 func (w *watch) loop(ctx context.Context) error {
@@ -61,7 +66,7 @@ func (w *watch) loop(ctx context.Context) error {
 		if err := w.record.spoilt(); err != nil && (!w.a.inputs.Scouting() || w.a.opts.Notice.given()) {
 			return err
 		}
-		if w.a.box.signalled() {
+		if w.a.box.Signalled() {
 			return errSignalled
 		}
 		if err := w.steer(ctx); err != nil {
@@ -69,7 +74,7 @@ func (w *watch) loop(ctx context.Context) error {
 		}
 		w.measure()
 		if limit > 0 && w.a.spent() >= limit {
-			return failf(api.Outcome_OUTCOME_OUT_OF_TIME, "the job ran for longer than its %s (--time)", units.Duration(limit).Human())
+			return fault.New(api.Outcome_OUTCOME_OUT_OF_TIME, "the job ran for longer than its %s (--time)", units.Duration(limit).Human())
 		}
 		if err := w.a.checkDisk(); err != nil {
 			return err
@@ -81,7 +86,7 @@ func (w *watch) loop(ctx context.Context) error {
 func (w *watch) measure() {
 	if start := time.Now(); start.After(w.nextMeasure) {
 		cpu, memory := w.a.box.Usage()
-		w.a.meter.runs(max(cpu-w.cpuBefore, 0), memory)
+		w.a.meter.Runs(max(cpu-w.cpuBefore, 0), memory)
 		w.nextMeasure = start.Add(min(max(time.Second, 1000*time.Since(start)), 10*time.Second))
 	}
 }
@@ -91,7 +96,7 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 	if limit > 0 && !stopped {
 		nap = min(nap, limit-w.a.spent())
 	}
-	return max(nap, shortestNap)
+	return max(nap, pace.ShortestNap)
 }
 
 // steer takes a save that has come, and tells the supervisor of a signal and of how long the program may go on.
@@ -108,13 +113,13 @@ func (w *watch) steer(ctx context.Context) (err error) {
 	}
 	order, err := w.pace.Steer(w.facts())
 	if order.Unanswered {
-		w.a.meter.noteUnsaved(errors.New("the program has not answered the signal to save"))
+		w.a.meter.NoteUnsaved(errors.New("the program has not answered the signal to save"))
 	}
 	steer := sandbox.Steer{Until: w.pace.Until()}
 	switch order.Request {
-	case saveAndExit:
+	case pace.SaveAndExit:
 		steer.Signal = syscall.SIGTERM
-	case saveAndGoOn:
+	case pace.SaveAndGoOn:
 		w.live.forget()
 		steer.Signal = w.signal
 	}
@@ -125,8 +130,8 @@ func (w *watch) steer(ctx context.Context) (err error) {
 		case <-w.done:
 		}
 	}
-	if errors.Is(err, errGivenUp) {
-		return reclaimed()
+	if errors.Is(err, pace.ErrGivenUp) {
+		return fault.Reclaimed()
 	}
 	return err
 }
@@ -141,16 +146,16 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 	select {
 	case <-time.After(nap):
 	case <-notice:
-	case <-w.a.saver.news:
+	case <-w.a.saver.News:
 	case <-w.done:
 		over = true
 	}
 	now := time.Now()
-	worked := w.pace.Woke(now, due, nap, w.a.meter.stalled())
+	worked := w.pace.Woke(now, due, nap, w.a.meter.Stalled())
 	if free := w.a.freeUntil.Load(); free != nil {
 		worked = min(worked, max(now.Sub(*free), 0))
 	}
-	w.a.ran += worked
+	w.a.progress.Ran += worked
 	return over
 }
 
@@ -164,15 +169,15 @@ func (a *Attempt) checkDisk() error {
 	}
 	used, err := a.box.DiskUsed()
 	if err != nil {
-		return blame("%v", err)
+		return fault.Blame("%v", err)
 	}
-	used -= a.box.sent.diskUsed()
-	for _, done := range a.done {
-		used += sizeOf(done.outputs)
+	used -= a.box.Sent.DiskUsed()
+	for _, done := range a.progress.Done {
+		used += outputs.SizeOf(done.Outputs)
 	}
 	a.nextDiskCheck = start.Add(max(api.Duration(min(float64(limit-used)/fillRate, 30)), 50*time.Since(start)))
 	if used > limit {
-		return failf(api.Outcome_OUTCOME_OUT_OF_DISK, "the job wrote more than its %s of disk (--disk), which includes shared memory in /dev/shm", units.Size(limit).Human())
+		return fault.New(api.Outcome_OUTCOME_OUT_OF_DISK, "the job wrote more than its %s of disk (--disk), which includes shared memory in /dev/shm", units.Size(limit).Human())
 	}
 	return nil
 }

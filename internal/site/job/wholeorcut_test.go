@@ -13,6 +13,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/outputs"
+	"example.org/tess/internal/site/job/saves"
 )
 
 // leftOutSteps counts the steps that a report leaves out. The leader fails a job that has no others.
@@ -105,26 +108,26 @@ func TestLimitsGiveOneOutcomeWholeOrCut(t *testing.T) {
 
 func TestNoPartHoldsMoreFilesThanAParcel(t *testing.T) {
 	j := newCutJob(t, "")
-	many := make([]file, parcel.MaxFiles/4+1)
+	many := make([]outputs.File, parcel.MaxFiles/4+1)
 	for b, want := range map[*api.Binding]int{j.piece(0, 5): 2, j.whole: 6} {
 		a := j.runner.NewAttempt(b, Options{})
 		for step := range 2 {
-			a.span.claim(step + 1)
-			a.finish(finished{End: step + 1, outputs: many})
+			a.span.Claim(step + 1)
+			a.finish(saves.Finished{End: step + 1, Outputs: many})
 		}
 		a.Trim(4)
-		if end, _ := a.span.limit(); end != want {
+		if end, _ := a.span.Limit(); end != want {
 			t.Errorf("it ends at step %d, not %d", end, want)
 		}
 	}
 	a := j.runner.NewAttempt(j.piece(0, 5), Options{})
-	for step, outputs := range [][]file{many, slices.Repeat(many, 3)} {
-		a.span.claim(step + 1)
+	for step, files := range [][]outputs.File{many, slices.Repeat(many, 3)} {
+		a.span.Claim(step + 1)
 		fmt.Fprint(a.stdout, step)
-		a.finish(finished{End: step + 1, outputs: outputs})
+		a.finish(saves.Finished{End: step + 1, Outputs: files})
 	}
-	if end, _ := a.span.limit(); end != 1 || a.next() != 1 || a.stdout.lastLine(0) != "0" {
-		t.Errorf("with a step that overfills it, it ends at step %d and has printed %q", end, a.stdout.lastLine(0))
+	if end, _ := a.span.Limit(); end != 1 || a.progress.Next() != 1 || a.stdout.LastLine(0) != "0" {
+		t.Errorf("with a step that overfills it, it ends at step %d and has printed %q", end, a.stdout.LastLine(0))
 	}
 }
 
@@ -150,13 +153,13 @@ func mergeSteps(t *testing.T, steps int, name string) (merged, extension string,
 	a.saver = newSaver(t.Context(), a, func(error) {})
 	must(t, a.prepare(t.Context()))
 	for step := range steps {
-		a.done = append(a.done, finished{End: step + 1, outputs: []file{{name: name, data: fmt.Appendln(nil, step)}}})
+		a.progress.Done = append(a.progress.Done, saves.Finished{End: step + 1, Outputs: []outputs.File{{Name: name, Data: fmt.Appendln(nil, step)}}})
 	}
 	files, err := a.merge(t.Context())
 	if err != nil {
 		return "", "", err
 	}
-	return string(files[0].data), a.stdout.lastLine(0), nil
+	return string(files[0].Data), a.stdout.LastLine(0), nil
 }
 
 func TestAMergeGetsShortNamesIfItsPartsAreTooMany(t *testing.T) {
@@ -174,6 +177,6 @@ func TestAMergeGetsShortNamesIfItsPartsAreTooMany(t *testing.T) {
 // A long extension stands in for tens of thousands of steps.
 func TestAMergeWhoseShortNamesDoNotFit(t *testing.T) {
 	if _, _, err := mergeSteps(t, 8500, "out."+strings.Repeat("x", 245)); err != nil {
-		t.Skip("expected failure: ", brief(err.Error()))
+		t.Skip("expected failure: ", fault.Brief(err.Error()))
 	}
 }

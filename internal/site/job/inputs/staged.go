@@ -1,0 +1,235 @@
+package inputs
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/sandbox"
+)
+
+const (
+	// stagers is how many inputs of a job are fetched at once.
+	stagers = 4
+	// Once a step has its inputs the next one is fetched, and another if both are small. More would be wasted when steps are given up.
+	AheadFiles = 2
+	aheadBytes = 256 << 20
+)
+
+// staged shows inputs as files. They are fetched in order, behind the steps that run meanwhile, and removed after their last step.
+type staged struct {
+	none
+	Config
+	box *sandbox.Sandbox // nil until a step is awaited
+
+	bytes    int64
+	copies   []fetched
+	needed   int      // inputs below it are gone
+	ordered  int      // and those below this have been sent to orders
+	again    bool     // the next step reads the same ones as this, so they stay, and may be read again while it runs
+	orders   chan int // has room for all
+	cancel   context.CancelFunc
+	fetching sync.WaitGroup
+}
+
+// fetched is one input.
+type fetched struct {
+	done  chan struct{} // closed when file and err are set
+	file  *local.Item
+	err   error
+	stamp local.Stamp // of its link in the sandbox, once that is made
+}
+
+func openStaged(ctx context.Context, cfg Config) *staged {
+	count := len(cfg.Binding.GetInputs())
+	in := &staged{Config: cfg, copies: make([]fetched, count), orders: make(chan int, count)}
+	for i := range count {
+		in.copies[i].done = make(chan struct{})
+		in.bytes += in.size(i)
+	}
+	ctx, in.cancel = context.WithCancel(ctx)
+	for range min(stagers, count) {
+		in.fetching.Go(func() { in.fetchInOrder(ctx) })
+	}
+	if end, _ := in.Span.Limit(); in.Next < end {
+		from, to := in.Plan.Inputs(in.Next)
+		in.needed, in.ordered = from, from
+		in.order(to)
+	}
+	return in
+}
+
+func (in *staged) Disk() int64 { return in.bytes }
+
+func (in *staged) Name(i int) string { return in.box.Inside(in.path(i)) }
+
+func (in *staged) size(i int) int64 { return in.Binding.GetInputs()[i].GetFile().GetSize() }
+
+// path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
+// A program that stays up sees several jobs' inputs, and may take two of one path for one file.
+func (in *staged) path(i int) string {
+	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i)
+	if in.Plan.StaysUp() {
+		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
+	}
+	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.Binding.GetInputs()[i].GetFile().GetPath()))
+}
+
+func (in *staged) fetchInOrder(ctx context.Context) {
+	for i := range in.orders {
+		s := &in.copies[i]
+		if s.err = ctx.Err(); s.err == nil {
+			s.file, s.err = in.fetch(ctx, i)
+		}
+		close(s.done)
+	}
+}
+
+// fetch returns a file to release.
+func (in *staged) fetch(ctx context.Context, i int) (*local.Item, error) {
+	input := in.Binding.GetInputs()[i]
+	var owner any
+	if in.Private {
+		owner = in
+	}
+	f, own, err := in.Store.Input(ctx, input.GetFile(), owner, func(ctx context.Context, w io.Writer, offset, length int64) error {
+		return in.Meter.Fetch(ctx, w, input, offset, length)
+	})
+	if err == nil && !own {
+		in.Meter.NoteRead(in.size(i))
+	}
+	return f, err
+}
+
+func (in *staged) Check() error {
+	for i := in.needed; i < in.ordered; i++ {
+		if s := &in.copies[i]; s.stamp.Path != "" {
+			if err := local.Intact(s.stamp); err != nil {
+				return err
+			}
+		}
+	}
+	files, now := in.shown(), time.Now()
+	if err := files.Check(0); err != nil || in.again { // see Unread
+		return err
+	}
+	return files.ReadSince(now)
+}
+
+// shown returns the files that are in the sandbox.
+func (in *staged) shown() (files local.Items) {
+	for i := in.needed; i < in.ordered; i++ {
+		if s := &in.copies[i]; s.stamp.Path != "" {
+			files = append(files, s.file)
+		}
+	}
+	return files
+}
+
+func (in *staged) Unread() local.Items {
+	if !in.again {
+		return nil
+	}
+	return in.shown()
+}
+
+func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) error {
+	in.box = box
+	from, to := in.Plan.Inputs(step)
+	in.order(to)
+	in.again = false
+	if end, _ := in.Span.Limit(); step+1 < end {
+		next, _ := in.Plan.Inputs(step + 1)
+		in.again = next == from
+	}
+	for ; in.needed < from; in.needed++ {
+		<-in.copies[in.needed].done
+		in.release(in.needed)
+		if err := os.RemoveAll(filepath.Dir(in.path(in.needed))); err != nil {
+			return err
+		}
+	}
+	for i := from; i < to; i++ {
+		s := &in.copies[i]
+		select {
+		case <-s.done:
+		default:
+			if err := in.Wait(ctx, func(ctx context.Context) error { return in.awaitRange(ctx, i, to) }); err != nil {
+				return err
+			}
+		}
+		if err := in.show(i); err != nil {
+			return err
+		}
+	}
+	in.order(in.ahead(to))
+	return nil
+}
+
+// show puts an input whose fetch has ended in the sandbox, unless it is there.
+func (in *staged) show(i int) error {
+	s := &in.copies[i]
+	if s.err != nil || s.stamp.Path != "" {
+		return s.err
+	}
+	s.stamp, s.err = s.file.Stamp.Link(in.path(i))
+	return s.err
+}
+
+// order has the inputs below to fetched.
+func (in *staged) order(to int) {
+	for ; in.ordered < to; in.ordered++ {
+		in.orders <- in.ordered
+	}
+}
+
+// ahead returns the end of the inputs, from next on, that are worth fetching before their steps.
+func (in *staged) ahead(next int) int {
+	end, _ := in.Span.Limit()
+	_, last := in.Plan.Inputs(end - 1)
+	to := next
+	for bytes := int64(0); to < min(last, next+AheadFiles); to++ {
+		bytes += in.size(to)
+		if to > next && bytes > aheadBytes {
+			break
+		}
+	}
+	return to
+}
+
+func (in *staged) awaitRange(ctx context.Context, from, to int) error {
+	for i := from; i < to; i++ {
+		select {
+		case <-in.copies[i].done:
+			if err := in.copies[i].err; err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (in *staged) release(i int) {
+	if s := &in.copies[i]; s.file != nil {
+		local.Items{s.file}.Release()
+		s.file = nil
+	}
+}
+
+func (in *staged) Close(func(func())) {
+	in.cancel()
+	close(in.orders)
+	in.fetching.Wait()
+	for i := in.needed; i < in.ordered; i++ {
+		in.release(i)
+	}
+}

@@ -1,0 +1,120 @@
+package inputs
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/site/stream"
+)
+
+// streamed shows inputs as URLs, and fetches only what is read.
+type streamed struct {
+	none
+	session *stream.Session
+	reading *reads // nil unless a program may read
+}
+
+func openStreamed(cfg Config) (Inputs, error) {
+	session, err := cfg.Streams.Open(cfg.Binding.GetInputs(), int(cfg.Binding.GetPiece().GetFirstInput()), cfg.Meter)
+	if err != nil {
+		return nil, err
+	}
+	return &streamed{session: session}, nil
+}
+
+// reads is the streamed reads of one start of the program, or of all that a program that stays up does for an attempt.
+type reads struct {
+	end   func()
+	began time.Time
+
+	mu   sync.Mutex
+	err  error       // of the first that did not get its bytes
+	told func(error) // nil between steps
+	// scoutUntil is how long a run that has given a read up goes on. Its work is lost, but it shows what else must be warmed.
+	scoutUntil time.Time
+}
+
+func (r *reads) fail(err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.err == nil {
+		r.err = err
+	}
+	if errors.Is(err, stream.ErrGaveUp) {
+		// As long again as it has run, so that each run gets twice as far.
+		r.scoutUntil = time.Now().Add(min(max(time.Since(r.began), time.Second), 10*time.Minute))
+	} else if r.told != nil {
+		r.told(err)
+	}
+}
+
+func (r *reads) tell(told func(error)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.told = told
+}
+
+func (in *streamed) Name(i int) string { return in.session.URL(i) }
+
+func (in *streamed) Begin(failed func(error)) (untold func()) {
+	if in.reading == nil {
+		in.reading = &reads{began: time.Now()}
+		in.reading.end = in.session.Begin(in.reading.fail)
+	}
+	r := in.reading
+	r.tell(failed)
+	return func() { r.tell(nil) }
+}
+
+func (in *streamed) End() {
+	if in.reading != nil {
+		in.reading.end()
+		in.reading = nil
+	}
+}
+
+func (in *streamed) Failure() error {
+	if in.reading == nil {
+		return nil
+	}
+	in.reading.mu.Lock()
+	defer in.reading.mu.Unlock()
+	return in.reading.err
+}
+
+func (in *streamed) Scouting() bool {
+	if in.reading == nil {
+		return false
+	}
+	in.reading.mu.Lock()
+	defer in.reading.mu.Unlock()
+	return time.Now().Before(in.reading.scoutUntil)
+}
+
+func (in *streamed) StopAt(t time.Time) bool { return in.session.StopAt(t) }
+
+func (in *streamed) Settle(ctx context.Context) {
+	if in.reading != nil {
+		if err := in.session.Settle(ctx); errors.Is(err, stream.ErrGaveUp) {
+			in.reading.fail(err)
+		}
+	}
+}
+
+func (in *streamed) Doubts() func() (bool, error) { return in.session.Doubts().Cleared }
+
+// Close ends the attempt's URLs. A program that stays up may still be reading ahead, and some abort
+// on an error, so it keeps them until the end of the next attempt that it serves.
+func (in *streamed) Close(linger func(end func())) {
+	end := func() {
+		in.End()
+		in.session.Close()
+	}
+	if linger != nil {
+		linger(end)
+	} else {
+		end()
+	}
+}

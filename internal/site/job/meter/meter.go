@@ -1,0 +1,230 @@
+// Package meter measures an attempt, and is the way by which it reads from the grid: it counts bytes and waits, and ends a read that starves.
+package meter
+
+import (
+	"context"
+	"io"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
+)
+
+// Meter measures an attempt. It is safe for concurrent use.
+type Meter struct {
+	source stream.Source
+	start  time.Time
+	// yieldAfter is the least time for which a read waits; 0 is for ever.
+	yieldAfter time.Duration
+
+	mu         sync.Mutex
+	waiters    int
+	waitingAt  time.Time
+	waited     time.Duration
+	changed    time.Time     // when a wait last began or ended
+	cpu        time.Duration // of the runs that have ended
+	running    time.Duration // and of the one under way
+	peakMemory int64
+	read       int64
+	missed     int64
+	saves      uint32
+	serial     uint64
+	saveBytes  int64
+	saved      time.Duration
+	advanced   bool // a save holds progress of this attempt's own
+	unsaved    string
+	newFormat  bool // it has made a save that a pilot of 0.5 cannot read
+	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
+	workedAtSave time.Duration
+
+	Abandoned abandoned
+}
+
+// New begins to measure. A read gives up after yieldAfter at the soonest, or with 0 never.
+func New(source stream.Source, yieldAfter time.Duration) *Meter {
+	return &Meter{source: source, start: time.Now(), yieldAfter: yieldAfter}
+}
+
+// Usage is what the attempt has used so far.
+func (m *Meter) Usage() *api.Usage {
+	stalled := m.Stalled()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &api.Usage{
+		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
+		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
+		Unsaved: m.unsaved, SaveSerial: m.serial, NewSaveFormat: m.newFormat,
+	}
+}
+
+// Stall counts the time until the returned function is called as spent waiting
+// for data. Waits that overlap count once.
+func (m *Meter) Stall() (end func()) {
+	m.wait(+1)
+	return func() { m.wait(-1) }
+}
+
+func (m *Meter) wait(change int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.waiters > 0 {
+		m.waited += now.Sub(m.waitingAt)
+	}
+	m.waiters, m.waitingAt = m.waiters+change, now
+	if change != 0 {
+		m.changed = now
+	}
+}
+
+// Starved is how long the job has waited without getting a byte.
+func (m *Meter) Starved() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.waiters == 0 {
+		return 0
+	}
+	return time.Since(m.changed)
+}
+
+// Stalled is how long it has waited for data in all.
+func (m *Meter) Stalled() time.Duration {
+	m.wait(0)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.waited
+}
+
+// Runs takes what the program that is running has used so far.
+func (m *Meter) Runs(cpu time.Duration, memory int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.running, m.peakMemory = cpu, max(m.peakMemory, memory)
+}
+
+// Ran takes what a program that has ended used.
+func (m *Meter) Ran(result sandbox.Result) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cpu, m.running = m.cpu+result.CPU, 0
+	m.peakMemory = max(m.peakMemory, result.PeakMemory)
+}
+
+// NoteSave records that so much run time, with a state of so many bytes, is safe: in a save that this attempt has stored or else in the one that it loaded.
+func (m *Meter) NoteSave(ran time.Duration, bytes int64, stored, advanced bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if stored {
+		m.saves++
+		m.workedAtSave = time.Since(m.start) - m.waited
+		m.advanced = m.advanced || advanced
+	}
+	m.saved, m.saveBytes = ran, bytes
+}
+
+// NoteNewFormat records a save that a pilot of 0.5 cannot read.
+func (m *Meter) NoteNewFormat() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.newFormat = true
+}
+
+// NoteSerial records the number of a stored save of the attempt's own, which the next will look for.
+func (m *Meter) NoteSerial(serial uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.serial = serial
+}
+
+// NoteUnsaved records why the job goes on without saves, or with nil that it no longer does.
+func (m *Meter) NoteUnsaved(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unsaved = ""
+	if err != nil {
+		m.unsaved = fault.Brief(strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+}
+
+// Saving reports whether the attempt has stored progress of its own, and still does.
+func (m *Meter) Saving() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.advanced && m.unsaved == ""
+}
+
+// Copy is the source's, for a program that waits on it.
+func (m *Meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	left, change := length, +1
+	m.wait(change)
+	defer func() { m.wait(-change) }()
+	counted := &tally{m: m}
+	counted.misses, _ = w.(missCounter)
+	counted.w = local.WriterFunc(func(p []byte) (int, error) {
+		m.wait(-change) // a slow reader is not stalled, nor one that has it all
+		left -= int64(len(p))
+		if left <= 0 {
+			change = 0
+		}
+		defer m.wait(change)
+		return w.Write(p)
+	})
+	err := m.copyOrYield(ctx, counted, in, offset, length)
+	if err != nil && left > 0 {
+		m.Abandoned.note(in, offset, length-left, left)
+	}
+	return err
+}
+
+// Fetch is the source's, counting the bytes.
+func (m *Meter) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	return m.copyOrYield(ctx, &tally{m: m, w: w}, in, offset, length)
+}
+
+// NoteRead counts an input that was on the machine for another job.
+func (m *Meter) NoteRead(size int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.read += size
+}
+
+// Admit runs a wait for the machine's cores, which is not part of the attempt's time.
+func (m *Meter) Admit(wait func()) {
+	began := time.Now()
+	wait()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.start = m.start.Add(time.Since(began))
+}
+
+// tally counts one read as it passes.
+type tally struct {
+	m      *Meter
+	w      io.Writer
+	misses missCounter // may be nil
+}
+
+type missCounter interface{ Missed(bytes int64) }
+
+func (t *tally) Write(p []byte) (int, error) {
+	n, err := t.w.Write(p)
+	t.m.mu.Lock()
+	defer t.m.mu.Unlock()
+	t.m.read += int64(n)
+	return n, err
+}
+
+// Missed is how the cache's client says that the read made the region fetch bytes.
+func (t *tally) Missed(bytes int64) {
+	if t.misses != nil {
+		t.misses.Missed(bytes)
+	}
+	t.m.mu.Lock()
+	defer t.m.mu.Unlock()
+	t.m.missed += bytes
+}

@@ -1,0 +1,90 @@
+package saves
+
+import (
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job/outputs"
+)
+
+// Progress is all that a job or a piece has achieved.
+type Progress struct {
+	First    int        // the step at which done starts
+	Done     []Finished // in step order, with no gaps
+	State    []outputs.File
+	Ran      time.Duration  // the programs' time, over all attempts
+	Position time.Duration  // of this progress; see package pace
+	Stale    []outputs.File // earlier states, which a save in flight may still read
+}
+
+// Finished is a run of the program to its end. It covers the steps from the end of the one before it.
+type Finished struct {
+	End     int      `json:"end"`
+	Skipped *LeftOut `json:"skipped,omitempty"`
+	// Idle says whether its steps had no entries, so that the program was not run. An earlier release's save does not say.
+	Idle *bool `json:"idle,omitempty"`
+	// As of its end, for going back to it:
+	Printed [2]int64      `json:"printed"` // on stdout and stderr
+	Ran     time.Duration `json:"ran_ns"`
+
+	Outputs []outputs.File `json:"-"` // the parcel has them
+}
+
+// WasIdle reports whether the program was not run.
+func (f Finished) WasIdle() bool {
+	if f.Idle == nil {
+		return len(f.Outputs) == 0 && f.Skipped == nil
+	}
+	return *f.Idle
+}
+
+// Next is the first step that is not finished.
+func (p *Progress) Next() int {
+	if len(p.Done) == 0 {
+		return p.First
+	}
+	return p.Done[len(p.Done)-1].End
+}
+
+// LeftOut says why a run was left out.
+type LeftOut struct {
+	Inputs []string `json:"inputs"`
+	Reason string   `json:"reason"`
+}
+
+// Skipped lists the runs that were left out.
+func (p *Progress) Skipped() (list []*api.Skipped) {
+	step := p.First
+	for _, done := range p.Done {
+		if s := done.Skipped; s != nil {
+			list = append(list, &api.Skipped{Step: uint32(step), EndStep: uint32(done.End), Inputs: s.Inputs, Reason: s.Reason})
+		}
+		step = done.End
+	}
+	return list
+}
+
+// SetState puts a program's new state, or none, in place of the last.
+func (p *Progress) SetState(state []outputs.File) {
+	p.Stale = append(p.Stale, p.State...)
+	p.State = state
+}
+
+// SkippedRanges is Skipped, for a whole job that goes by entries. Where a job is cut, steps with no entries may fall in runs of their own. If the program
+// failed on all the others, they count as left out too, as they would in the whole job, which then fails.
+func (p *Progress) SkippedRanges() []*api.Skipped {
+	list := p.Skipped()
+	worked := slices.ContainsFunc(p.Done, func(f Finished) bool { return f.Skipped == nil && !f.WasIdle() })
+	if worked {
+		return list
+	}
+	end := uint32(p.Next())
+	for i, run := range slices.Backward(list) {
+		if i == 0 {
+			run.Step = 0
+		}
+		run.EndStep, end = end, run.GetStep()
+	}
+	return list
+}

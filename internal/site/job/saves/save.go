@@ -1,0 +1,227 @@
+// Package saves holds a job's progress, packs it as a checkpoint or a piece's part, and sends it to the caches.
+package saves
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/outputs"
+)
+
+// Save is progress and logs as a checkpoint or a part holds them:
+//
+//	steps/K/NAME   an output of the K-th finished run
+//	state/NAME     what the program saved in the run that is under way
+//	stdout, stderr
+type Save struct {
+	Progress
+	Logs []parcel.Source
+	// Sound returns once it is known whether the work that it holds may leave the machine. It is nil for a save that was loaded.
+	Sound func(context.Context) error
+	// CopyOf is set for a save that was loaded. It is stored again under its old number,
+	// so that it hides no later save of an attempt that has yet to hear of its successor.
+	CopyOf *checkpoint.Version
+}
+
+// A note has the lower version if that tells the whole truth, so that a job can move between releases.
+const (
+	oneStepARun = 1 // the runs start at step 0, cover a step each, and none is skipped; Runs may be missing
+	anyRuns     = 2
+	anyState    = 3 // the state has links or empty folders, which its files alone would not bring back
+)
+
+// note is the part of a save that is not files.
+type note struct {
+	Version int           `json:"version"`
+	Count   int           `json:"steps"` // of finished runs
+	Ran     time.Duration `json:"ran_ns"`
+	First   int           `json:"first,omitempty"`
+	Runs    []Finished    `json:"runs,omitempty"`
+	State   []shaped      `json:"state,omitempty"`
+}
+
+// shaped is a piece of state in a note. Its name need not be text.
+type shaped struct {
+	Name []byte `json:"name"`
+	outputs.Shape
+}
+
+// describe lists the shapes of a state, and reports whether its files alone would give all its names.
+func describe(state []outputs.File) (list []shaped, filesSuffice bool) {
+	filesSuffice = true
+	parents := map[string]bool{}
+	for _, f := range state {
+		parents[path.Dir(f.Name)] = true
+	}
+	for _, f := range state {
+		if f.Shape != nil {
+			list = append(list, shaped{[]byte(f.Name), *f.Shape})
+			filesSuffice = filesSuffice && len(f.Shape.Target) == 0 && (f.Shape.HasBytes() || parents[f.Name])
+		}
+	}
+	return list, filesSuffice
+}
+
+// Parcel packs the save. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
+func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
+	var list []parcel.Source
+	for i, done := range s.Done {
+		list = append(list, outputs.Sources(fmt.Sprintf("steps/%d/", i), done.Outputs)...)
+	}
+	for i := 0; earlier != nil && i < len(list); i++ {
+		if at, ok := slices.BinarySearchFunc(earlier.Files, list[i].Name, func(f parcel.File, name string) int { return strings.Compare(f.Name, name) }); ok {
+			list[i].Known = &earlier.Files[at]
+		}
+	}
+	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
+	n := note{Version: anyRuns, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done}
+	if s.Next() == len(s.Done) && len(s.Skipped()) == 0 {
+		n.Version = oneStepARun
+	}
+	var filesSuffice bool
+	if n.State, filesSuffice = describe(s.State); !filesSuffice {
+		n.Version = anyState
+	}
+	text, err := json.Marshal(n)
+	if err != nil {
+		return nil, err
+	}
+	return parcel.New(list, text)
+}
+
+func readNote(text []byte) (*Save, error) {
+	var n note
+	if err := json.Unmarshal(text, &n); err != nil {
+		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
+	}
+	if n.Version < oneStepARun || n.Version > anyState {
+		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, anyState)
+	}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran}}
+	for len(s.Done) < n.Count {
+		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
+	}
+	for _, piece := range n.State {
+		s.State = append(s.State, outputs.File{Name: string(piece.Name), Shape: &piece.Shape})
+	}
+	return s, nil
+}
+
+// Unknown stands for how much a run had printed, in a save that does not say.
+const Unknown = -1
+
+// Read interprets a checkpoint or a part that has been unpacked in dir.
+func Read(manifest *parcel.Manifest, dir string) (*Save, error) {
+	s, err := readNote(manifest.Note)
+	if err != nil {
+		return nil, err
+	}
+	var all []outputs.File
+	for _, member := range manifest.Files {
+		stamp, err := local.StampOf(filepath.Join(dir, member.Name))
+		if err != nil {
+			return nil, err
+		}
+		f := outputs.File{Name: member.Name, Executable: member.Executable, Stamp: stamp}
+		all = append(all, f)
+		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
+		case "state":
+			f.Name = rest
+			at, listed := slices.BinarySearchFunc(s.State, rest, func(f outputs.File, name string) int { return strings.Compare(f.Name, name) })
+			if listed {
+				f.Shape = s.State[at].Shape
+				s.State[at] = f
+			} else {
+				s.State = slices.Insert(s.State, at, f)
+			}
+		case "steps":
+			var number string
+			number, f.Name, _ = strings.Cut(rest, "/")
+			i, err := strconv.Atoi(number)
+			if err != nil || i < 0 || i >= len(s.Done) {
+				return nil, fmt.Errorf("the checkpoint holds %s, of no finished step", member.Name)
+			}
+			s.Done[i].Outputs = append(s.Done[i].Outputs, f)
+		default:
+			s.Logs = append(s.Logs, outputs.Sources("", []outputs.File{f})...)
+		}
+	}
+	// The files were verified before they were stamped, so they are read once more.
+	again, err := parcel.New(outputs.Sources("", all), manifest.Note)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(again.Files, manifest.Files, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
+		return nil, local.Stamp{Path: dir}.Damaged()
+	}
+	return s, nil
+}
+
+// Confine drops what lies outside the steps from first up to end, as when a stale attempt ran on into
+// steps that are now another piece's. A log is whole up to logHead bytes.
+func (s *Save) Confine(first, end int, logHead int64) error {
+	if s.First != first {
+		return fmt.Errorf("the checkpoint starts at step %d, not %d", s.First, first)
+	}
+	if s.Next() < end || s.Next() == end && len(s.State) == 0 {
+		return nil
+	}
+	s.Done, s.State = slices.DeleteFunc(s.Done, func(done Finished) bool { return done.End > end }), nil
+	var last Finished
+	if len(s.Done) > 0 {
+		last = s.Done[len(s.Done)-1]
+	}
+	if last.Printed[0] == Unknown {
+		return errors.New("the checkpoint covers too many steps, and does not say which printed what")
+	}
+	s.Ran = last.Ran
+	for i, log := range s.Logs {
+		length, tail := last.Printed[0], ""
+		if log.Name == "stderr" {
+			length = last.Printed[1]
+		}
+		if length > logHead {
+			length, tail = logHead, api.LogCut
+		}
+		s.Logs[i].Open = func() (io.ReadCloser, error) {
+			r, err := log.Open()
+			return struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(r, length), strings.NewReader(tail)), r}, err
+		}
+	}
+	return nil
+}
+
+// AppendLogs adds what a save had printed to an attempt's logs.
+func (s *Save) AppendLogs(stdout, stderr *outputs.Log) error {
+	for _, source := range s.Logs {
+		to := stdout
+		if source.Name == "stderr" {
+			to = stderr
+		}
+		r, err := source.Open()
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(local.WriterFunc(to.Keep), r)
+		if err := errors.Join(err, r.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

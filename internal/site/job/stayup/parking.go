@@ -1,0 +1,97 @@
+package stayup
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/site/job/local"
+)
+
+// parkedLife is how long a program that stays up waits for another piece or job of its task.
+const parkedLife = 5 * time.Second
+
+// Parked is a resident between attempts, with what it needs to go on.
+type Parked struct {
+	*Resident
+	Key    string
+	Task   uint64
+	Held   local.Items
+	expiry *time.Timer
+}
+
+// Parking keeps residents between attempts. It is safe for concurrent use.
+type Parking struct {
+	mu      sync.Mutex
+	waiting []*Parked // the oldest first
+	ending  sync.WaitGroup
+}
+
+// ReadyForAnother reports whether the program can serve another attempt, and then removes the inputs of the last.
+func (r *Resident) ReadyForAnother() bool {
+	if !r.Up() || !r.waiting || r.Box.Signalled() {
+		return false
+	}
+	inputs, err := os.ReadDir(r.Box.Inputs())
+	for _, input := range inputs {
+		if input.Name() != pipesDir && err == nil {
+			err = os.RemoveAll(filepath.Join(r.Box.Inputs(), input.Name()))
+		}
+	}
+	return err == nil
+}
+
+// Add keeps a resident for a short while.
+func (k *Parking) Add(p *Parked) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.waiting = append(k.waiting, p)
+	k.ending.Add(1)
+	p.expiry = time.AfterFunc(parkedLife, func() {
+		defer k.ending.Done()
+		if k.Take(func(other *Parked) bool { return other == p }) != nil {
+			k.End(p)
+		}
+	})
+}
+
+// Take removes and returns the oldest resident that is wanted, if any.
+func (k *Parking) Take(wanted func(*Parked) bool) *Parked {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	i := slices.IndexFunc(k.waiting, wanted)
+	if i < 0 {
+		return nil
+	}
+	p := k.waiting[i]
+	k.waiting = slices.Delete(k.waiting, i, i+1)
+	if p.expiry.Stop() {
+		k.ending.Done()
+	}
+	return p
+}
+
+// End stops a resident that is not parked, and gives back all that it holds.
+func (k *Parking) End(p *Parked) {
+	p.Stop()
+	p.Box.Release()
+	p.Held.Release()
+}
+
+// Close ends every resident.
+func (k *Parking) Close() {
+	all := func(*Parked) bool { return true }
+	for p := k.Take(all); p != nil; p = k.Take(all) {
+		k.End(p)
+	}
+	k.ending.Wait()
+}
+
+// Count is how many residents wait.
+func (k *Parking) Count() int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return len(k.waiting)
+}
