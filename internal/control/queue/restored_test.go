@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // A grid is a year old, and has been restored before or not. Two of its backups, a day apart, are restored in turn.
@@ -120,8 +121,8 @@ func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
 		m.now = now.Add(time.Duration(1+turn) * time.Minute)
 		m.do(restore)
 		next, err := catalog.VersionFloor(m.db)
-		if m.check(err); next <= last {
-			t.Skipf("expected failure: the versions went from %d to %d", last, next)
+		if m.check(err); turn == 1 {
+			bugtest.Shows(t, next <= last, "the versions go back", []uint32{last, next})
 		}
 		last = next
 	}

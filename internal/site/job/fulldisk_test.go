@@ -7,6 +7,9 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestADiskIsWatchedMoreCloselyAsItFills(t *testing.T) {
@@ -39,7 +42,6 @@ func TestNothingIsKeptOfARunDuringWhichReadsFailed(t *testing.T) {
 func TestReadsThatFailOnlyBetweenTwoProbesSpoilARun(t *testing.T) {
 	m := newMachine(t)
 	m.runner.disk.nextProbe = time.Now().Add(time.Hour)
-	if o := m.runDisturbed(shell(pause), Options{}, func(a *Attempt) { failReads(t, a)() }); o.GetOutcome() != machineAtFault {
-		t.Skip("expected failure: only the program hears of them")
-	}
+	o := m.runDisturbed(shell(pause), Options{}, func(a *Attempt) { failReads(t, a)() })
+	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "only the program hears of them", o.Report)
 }

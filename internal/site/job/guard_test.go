@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 )
 
@@ -138,7 +139,5 @@ func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
 		deadline = time.Now().Add(2 * time.Second)
 		close(given)
 	}).ends(reclaimedOutcome, "reclaimed")
-	if r.saved == nil {
-		t.Skip("expected failure: the save waits for the read, which outlasts the notice")
-	}
+	bugtest.Shows(t, r.saved == nil, "the save waits for the read, which outlasts the notice", "a save")
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestWhatAStepPrintedGoesWithItEvenIfItHadSaved(t *testing.T) {
@@ -37,13 +38,13 @@ func TestASoleStepIsSavedBeforeItsMergeOnlyIfItMayBe(t *testing.T) {
 	}
 }
 
-// It is expected to fail: the log is saved a moment after the state, and the pilot cannot tell which lines came first.
+// The log is saved a moment after the state, and the pilot cannot tell which lines came first. The open file makes that moment last.
 func TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt(t *testing.T) {
 	for name, rename := range map[string]string{"beside": "ckpt/new", "from another folder": "new"} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
 			b := savingLive(`[ ! -e ckpt/n ] || { echo after; echo >out; exit; }
-trap 'trap "" USR1 TERM; echo >` + rename + `; echo before; mv ` + rename + ` ckpt/n; echo after' USR1; sleep 600 & wait; sleep 600`)
+trap 'trap "" USR1 TERM; exec 3>` + rename + `; echo >&3; echo before; mv ` + rename + ` ckpt/n; echo after; exec 3>&-' USR1; sleep 600 & wait; sleep 600`)
 			given := make(chan struct{})
 			m.onSave = func(context.Context) error { close(given); m.onSave = nil; return nil }
 			notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
@@ -51,13 +52,8 @@ trap 'trap "" USR1 TERM; echo >` + rename + `; echo before; mv ` + rename + ` ck
 			b.Resume, b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
 			o := m.run(b)
 			o.gives(map[string]string{"out": "\n"})
-			switch got, want := o.files["stdout"], "before\nafter\n"; got {
-			case want:
-			case want + "after\n":
-				t.Skip("expected failure: a line is repeated")
-			default:
-				t.Errorf("stdout is %q, want %q", got, want)
-			}
+			got := o.files["stdout"]
+			bugtest.Shows(t, got == "before\nafter\nafter\n", "a line is repeated", got)
 		})
 	}
 }

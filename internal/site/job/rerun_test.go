@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/stream"
@@ -194,9 +195,9 @@ func TestAProgramSavesThoughEveryReadIsHeldUp(t *testing.T) {
 	m.runner.cfg.Source = sluggish{m}
 	b := leavingARead(m, 0.1)
 	b.Needs = &api.Needs{TimeS: 1} // it never ends without a save
-	if o := m.run(b); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
-		t.Skip("expected failure: ", o.GetReason())
-	}
+	o := m.run(b)
+	unsaved := o.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME && o.GetUsage().GetUnsaved() == errSavesLost.Error() && m.saved == nil
+	bugtest.Shows(t, unsaved, "every save is lost", o.Report)
 }
 
 func TestAJobEndsThoughEverySaveIsLostToARead(t *testing.T) {

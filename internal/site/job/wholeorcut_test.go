@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/saves"
 )
@@ -176,7 +177,6 @@ func TestAMergeGetsShortNamesIfItsPartsAreTooMany(t *testing.T) {
 
 // A long extension stands in for tens of thousands of steps.
 func TestAMergeWhoseShortNamesDoNotFit(t *testing.T) {
-	if _, _, err := mergeSteps(t, 8500, "out."+strings.Repeat("x", 245)); err != nil {
-		t.Skip("expected failure: ", fault.Brief(err.Error()))
-	}
+	_, _, err := mergeSteps(t, 8500, "out."+strings.Repeat("x", 245))
+	bugtest.Shows(t, err != nil && strings.Contains(err.Error(), syscall.E2BIG.Error()), "the parts do not fit on a command line", err)
 }
