@@ -25,6 +25,7 @@ import (
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/diskturns"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -45,6 +46,7 @@ type Cache struct {
 	counters          counters
 	long              sealed.LongReplies
 	buffers           sync.Pool
+	reads, writes     diskturns.Turns // apart, so that a crowd of readers does not idle the link
 
 	peers                    *sealed.Client
 	origins, stores, lenders *upstream
@@ -92,7 +94,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	blocks.Withhold(progressLimit(cfg.Capacity))
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
-		fitness: newFitness(),
+		fitness: newFitness(), reads: diskturns.New(), writes: diskturns.New(),
 		peers:   sealed.NewClient(n.Dialer),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}

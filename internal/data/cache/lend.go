@@ -46,11 +46,11 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 			}
 		}()
 	}
-	return c.sendOpened(file, req, out)
+	return c.sendOpened(ctx, file, req, out)
 }
 
 // sendOpened decrypts the stored records, which are under this cache's own key, and proves each block before it leaves.
-func (c *Cache) sendOpened(file *blockstore.Handle, req content.Request, out *content.Sender) error {
+func (c *Cache) sendOpened(ctx context.Context, file *blockstore.Handle, req content.Request, out *content.Sender) error {
 	buf := c.buffers.Get().(*readBuffer)
 	defer c.buffers.Put(buf)
 	known := file.Content()
@@ -58,6 +58,9 @@ func (c *Cache) sendOpened(file *blockstore.Handle, req content.Request, out *co
 		return err
 	}
 	for at, end := req.First, req.First+req.Count; at < end; {
+		if err := c.reads.Take(ctx); err != nil {
+			return err
+		}
 		records, blocks, err := c.readDisk(file, at, end, buf[:])
 		if err != nil {
 			return err

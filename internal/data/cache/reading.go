@@ -44,7 +44,7 @@ func (c *Cache) newReading(entry *api.File, want content.File, first, count int6
 
 func (r *reading) close() { r.file.Close() }
 
-// next returns the records of the next blocks, or none if the caller must await them.
+// next returns the records of the next blocks, or none if the caller must await them. It ends a turn, as readDisk does.
 func (r *reading) next(buf []byte) ([]byte, error) {
 	records, blocks, err := r.cache.readDisk(r.file, r.at, r.end, buf)
 	if refused, garbled := r.file.Failures(); refused >= maxRefused || garbled >= maxGarbled {

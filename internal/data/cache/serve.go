@@ -89,7 +89,20 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 // sendBlocks sends a reading's blocks, as they come.
 func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bool) error {
 	var waiting context.Context
+	stop := func() {}
+	defer func() { stop() }()
+	wait := func() context.Context {
+		if waiting == nil {
+			waiting, stop = c.waiting(ctx, out.reply)
+		}
+		return waiting
+	}
 	for r.at < r.end {
+		if !c.reads.TryTake() {
+			if err := c.reads.Take(wait()); err != nil {
+				return cmp.Or(context.Cause(c.fitness.whileWell()), err)
+			}
+		}
 		from := r.at
 		if err := out.sendHeld(r); err != nil {
 			return err
@@ -101,12 +114,7 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bo
 			r.fetchAhead(aheadWindows)
 			continue
 		}
-		if waiting == nil {
-			var stop func()
-			waiting, stop = c.waiting(ctx, out.reply)
-			defer stop()
-		}
-		if err := r.await(waiting); err != nil {
+		if err := r.await(wait()); err != nil {
 			return err
 		}
 	}
@@ -129,7 +137,7 @@ type sender struct {
 	sending chan error // of the send in the background; nil if there is none
 }
 
-// sendHeld sends the next few blocks, if they are held.
+// sendHeld sends the next few blocks, if they are held. It ends a turn, as readDisk does.
 func (s *sender) sendHeld(r *reading) error {
 	buf := s.buffers.Get().(*readBuffer)
 	records, err := r.next(buf[:])

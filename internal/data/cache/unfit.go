@@ -82,13 +82,16 @@ func (f *fitness) callDisk() *atomic.Int64 {
 	return calls
 }
 
-// onDisk makes a call to the disk.
+// onDisk makes a call that writes to the disk, in its turn.
 func (c *Cache) onDisk(call func() error) error {
+	defer c.writes.Hold()()
 	defer c.fitness.callDisk().Add(-1)
 	return call()
 }
 
+// readDisk ends a turn of c.reads that its caller has taken.
 func (c *Cache) readDisk(file *blockstore.Handle, first, end int64, buf []byte) (records []byte, blocks int64, err error) {
+	defer c.reads.Give()
 	defer c.fitness.callDisk().Add(-1)
 	return file.Read(first, end, buf)
 }
