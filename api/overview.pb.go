@@ -92,6 +92,7 @@ type GridState struct {
 	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`  // what `tess grid --check` prints; empty when all is well
 	Reading       bool                   `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"`   // the only problem is that stores are still reading their copies: ask again with the same ticket
 	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"` // always set; without it the command of release 0.6 does not trust a check
+	Warnings      []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // what would be a problem after one more fault; the check prints these, and passes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -173,6 +174,13 @@ func (x *GridState) GetVerifies() bool {
 		return x.Verifies
 	}
 	return false
+}
+
+func (x *GridState) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 type RegionState struct {
@@ -544,7 +552,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\vGridRequest\x12\x14\n" +
 	"\x05check\x18\x01 \x01(\bR\x05check\x12\x12\n" +
 	"\x04deep\x18\x02 \x01(\bR\x04deep\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"\xf9\x01\n" +
+	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"\x95\x02\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.tess.v1.RegionStateR\aregions\x12(\n" +
@@ -552,7 +560,8 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x12.tess.v1.NodeStateR\x05nodes\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x18\n" +
 	"\areading\x18\x06 \x01(\bR\areading\x12\x1a\n" +
-	"\bverifies\x18\a \x01(\bR\bverifies\"\x98\x04\n" +
+	"\bverifies\x18\a \x01(\bR\bverifies\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\x98\x04\n" +
 	"\vRegionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\forigin_bytes\x18\x02 \x01(\x03R\voriginBytes\x12!\n" +

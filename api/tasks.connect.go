@@ -79,6 +79,8 @@ const (
 	DatasetsListArchiveProcedure = "/tess.v1.Datasets/ListArchive"
 	// DatasetsFindAliasesProcedure is the fully-qualified name of the Datasets's FindAliases RPC.
 	DatasetsFindAliasesProcedure = "/tess.v1.Datasets/FindAliases"
+	// DatasetsForgetFilesProcedure is the fully-qualified name of the Datasets's ForgetFiles RPC.
+	DatasetsForgetFilesProcedure = "/tess.v1.Datasets/ForgetFiles"
 	// DatasetsListDatasetsProcedure is the fully-qualified name of the Datasets's ListDatasets RPC.
 	DatasetsListDatasetsProcedure = "/tess.v1.Datasets/ListDatasets"
 	// DatasetsShowDatasetProcedure is the fully-qualified name of the Datasets's ShowDataset RPC.
@@ -89,6 +91,8 @@ const (
 	CustodySetHashProcedure = "/tess.v1.Custody/SetHash"
 	// CustodyTombstonesProcedure is the fully-qualified name of the Custody's Tombstones RPC.
 	CustodyTombstonesProcedure = "/tess.v1.Custody/Tombstones"
+	// CustodyDropCopiesProcedure is the fully-qualified name of the Custody's DropCopies RPC.
+	CustodyDropCopiesProcedure = "/tess.v1.Custody/DropCopies"
 	// CustodyEndedProcedure is the fully-qualified name of the Custody's Ended RPC.
 	CustodyEndedProcedure = "/tess.v1.Custody/Ended"
 )
@@ -660,6 +664,8 @@ type DatasetsClient interface {
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
 	FindAliases(context.Context, *FindAliasesRequest) (*FindAliasesResponse, error)
+	// ForgetFiles is an admin's word that the files which an origin no longer shows under a path are gone for good.
+	ForgetFiles(context.Context, *ForgetFilesRequest) (*ForgetFilesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -701,6 +707,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(datasetsMethods.ByName("FindAliases")),
 			connect.WithClientOptions(opts...),
 		),
+		forgetFiles: connect.NewClient[ForgetFilesRequest, ForgetFilesResponse](
+			httpClient,
+			baseURL+DatasetsForgetFilesProcedure,
+			connect.WithSchema(datasetsMethods.ByName("ForgetFiles")),
+			connect.WithClientOptions(opts...),
+		),
 		listDatasets: connect.NewClient[ListDatasetsRequest, ListDatasetsResponse](
 			httpClient,
 			baseURL+DatasetsListDatasetsProcedure,
@@ -728,6 +740,7 @@ type datasetsClient struct {
 	removeDataset *connect.Client[RemoveDatasetRequest, Dataset]
 	listArchive   *connect.Client[ListArchiveRequest, ListArchiveResponse]
 	findAliases   *connect.Client[FindAliasesRequest, FindAliasesResponse]
+	forgetFiles   *connect.Client[ForgetFilesRequest, ForgetFilesResponse]
 	listDatasets  *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
 	showDataset   *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
 	open          *connect.Client[OpenRequest, OpenResponse]
@@ -763,6 +776,15 @@ func (c *datasetsClient) ListArchive(ctx context.Context, req *ListArchiveReques
 // FindAliases calls tess.v1.Datasets.FindAliases.
 func (c *datasetsClient) FindAliases(ctx context.Context, req *FindAliasesRequest) (*FindAliasesResponse, error) {
 	response, err := c.findAliases.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ForgetFiles calls tess.v1.Datasets.ForgetFiles.
+func (c *datasetsClient) ForgetFiles(ctx context.Context, req *ForgetFilesRequest) (*ForgetFilesResponse, error) {
+	response, err := c.forgetFiles.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -805,6 +827,8 @@ type DatasetsHandler interface {
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
 	FindAliases(context.Context, *FindAliasesRequest) (*FindAliasesResponse, error)
+	// ForgetFiles is an admin's word that the files which an origin no longer shows under a path are gone for good.
+	ForgetFiles(context.Context, *ForgetFilesRequest) (*ForgetFilesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -842,6 +866,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(datasetsMethods.ByName("FindAliases")),
 		connect.WithHandlerOptions(opts...),
 	)
+	datasetsForgetFilesHandler := connect.NewUnaryHandlerSimple(
+		DatasetsForgetFilesProcedure,
+		svc.ForgetFiles,
+		connect.WithSchema(datasetsMethods.ByName("ForgetFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
 	datasetsListDatasetsHandler := connect.NewUnaryHandlerSimple(
 		DatasetsListDatasetsProcedure,
 		svc.ListDatasets,
@@ -870,6 +900,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 			datasetsListArchiveHandler.ServeHTTP(w, r)
 		case DatasetsFindAliasesProcedure:
 			datasetsFindAliasesHandler.ServeHTTP(w, r)
+		case DatasetsForgetFilesProcedure:
+			datasetsForgetFilesHandler.ServeHTTP(w, r)
 		case DatasetsListDatasetsProcedure:
 			datasetsListDatasetsHandler.ServeHTTP(w, r)
 		case DatasetsShowDatasetProcedure:
@@ -901,6 +933,10 @@ func (UnimplementedDatasetsHandler) FindAliases(context.Context, *FindAliasesReq
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.FindAliases is not implemented"))
 }
 
+func (UnimplementedDatasetsHandler) ForgetFiles(context.Context, *ForgetFilesRequest) (*ForgetFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ForgetFiles is not implemented"))
+}
+
 func (UnimplementedDatasetsHandler) ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ListDatasets is not implemented"))
 }
@@ -919,6 +955,8 @@ type CustodyClient interface {
 	SetHash(context.Context, *SetHashRequest) (*SetHashResponse, error)
 	// Tombstones returns logged deletions in order, waiting up to hold_s for some.
 	Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error)
+	// DropCopies logs that the calling store may delete its surplus copies of some objects. With none, it only says whether it could.
+	DropCopies(context.Context, *DropCopiesRequest) (*DropCopiesResponse, error)
 	// Ended says which of some jobs will never run again.
 	Ended(context.Context, *EndedRequest) (*EndedResponse, error)
 }
@@ -946,6 +984,12 @@ func NewCustodyClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(custodyMethods.ByName("Tombstones")),
 			connect.WithClientOptions(opts...),
 		),
+		dropCopies: connect.NewClient[DropCopiesRequest, DropCopiesResponse](
+			httpClient,
+			baseURL+CustodyDropCopiesProcedure,
+			connect.WithSchema(custodyMethods.ByName("DropCopies")),
+			connect.WithClientOptions(opts...),
+		),
 		ended: connect.NewClient[EndedRequest, EndedResponse](
 			httpClient,
 			baseURL+CustodyEndedProcedure,
@@ -959,6 +1003,7 @@ func NewCustodyClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 type custodyClient struct {
 	setHash    *connect.Client[SetHashRequest, SetHashResponse]
 	tombstones *connect.Client[TombstonesRequest, TombstonesResponse]
+	dropCopies *connect.Client[DropCopiesRequest, DropCopiesResponse]
 	ended      *connect.Client[EndedRequest, EndedResponse]
 }
 
@@ -980,6 +1025,15 @@ func (c *custodyClient) Tombstones(ctx context.Context, req *TombstonesRequest) 
 	return nil, err
 }
 
+// DropCopies calls tess.v1.Custody.DropCopies.
+func (c *custodyClient) DropCopies(ctx context.Context, req *DropCopiesRequest) (*DropCopiesResponse, error) {
+	response, err := c.dropCopies.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Ended calls tess.v1.Custody.Ended.
 func (c *custodyClient) Ended(ctx context.Context, req *EndedRequest) (*EndedResponse, error) {
 	response, err := c.ended.CallUnary(ctx, connect.NewRequest(req))
@@ -995,6 +1049,8 @@ type CustodyHandler interface {
 	SetHash(context.Context, *SetHashRequest) (*SetHashResponse, error)
 	// Tombstones returns logged deletions in order, waiting up to hold_s for some.
 	Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error)
+	// DropCopies logs that the calling store may delete its surplus copies of some objects. With none, it only says whether it could.
+	DropCopies(context.Context, *DropCopiesRequest) (*DropCopiesResponse, error)
 	// Ended says which of some jobs will never run again.
 	Ended(context.Context, *EndedRequest) (*EndedResponse, error)
 }
@@ -1018,6 +1074,12 @@ func NewCustodyHandler(svc CustodyHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(custodyMethods.ByName("Tombstones")),
 		connect.WithHandlerOptions(opts...),
 	)
+	custodyDropCopiesHandler := connect.NewUnaryHandlerSimple(
+		CustodyDropCopiesProcedure,
+		svc.DropCopies,
+		connect.WithSchema(custodyMethods.ByName("DropCopies")),
+		connect.WithHandlerOptions(opts...),
+	)
 	custodyEndedHandler := connect.NewUnaryHandlerSimple(
 		CustodyEndedProcedure,
 		svc.Ended,
@@ -1030,6 +1092,8 @@ func NewCustodyHandler(svc CustodyHandler, opts ...connect.HandlerOption) (strin
 			custodySetHashHandler.ServeHTTP(w, r)
 		case CustodyTombstonesProcedure:
 			custodyTombstonesHandler.ServeHTTP(w, r)
+		case CustodyDropCopiesProcedure:
+			custodyDropCopiesHandler.ServeHTTP(w, r)
 		case CustodyEndedProcedure:
 			custodyEndedHandler.ServeHTTP(w, r)
 		default:
@@ -1047,6 +1111,10 @@ func (UnimplementedCustodyHandler) SetHash(context.Context, *SetHashRequest) (*S
 
 func (UnimplementedCustodyHandler) Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Custody.Tombstones is not implemented"))
+}
+
+func (UnimplementedCustodyHandler) DropCopies(context.Context, *DropCopiesRequest) (*DropCopiesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Custody.DropCopies is not implemented"))
 }
 
 func (UnimplementedCustodyHandler) Ended(context.Context, *EndedRequest) (*EndedResponse, error) {

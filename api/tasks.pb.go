@@ -3595,13 +3595,14 @@ func (x *FindAliasesRequest) GetPaths() []string {
 }
 
 type FindAliasesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`                                                                           // for AddDatasetRequest.aliases, as they were given
-	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"`                                                                    // no origin told
-	Silent        []string               `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`                                                                             // origins that did not tell of every path, and are not drained
-	Unseen        []string               `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`                                                                             // paths, as they were given, that only those origins may have
-	Pinned        []*File                `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`                                                                             // paths, as they were given, to add with File.pinned and these other_names
-	Refused       map[string]string      `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by path, as it was given: why an origin cannot serve one that no other has shown
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Aliases    []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // for AddDatasetRequest.aliases, as they were given
+	Unanswered bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
+	// Only clients of release 0.6 read silent, unseen and refused.
+	Silent        []string          `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`                                                                             // origins that did not tell of every path, and are not drained
+	Unseen        []string          `protobuf:"bytes,4,rep,name=unseen,proto3" json:"unseen,omitempty"`                                                                             // paths, as they were given, that only those origins may have
+	Pinned        []*File           `protobuf:"bytes,5,rep,name=pinned,proto3" json:"pinned,omitempty"`                                                                             // paths, as they were given, to add with File.pinned and these other_names
+	Refused       map[string]string `protobuf:"bytes,6,rep,name=refused,proto3" json:"refused,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by path, as it was given: why an origin cannot serve one that no other has shown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3782,6 +3783,102 @@ func (x *ListArchiveResponse) GetAliases() []*File {
 	return nil
 }
 
+type ForgetFilesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetFilesRequest) Reset() {
+	*x = ForgetFilesRequest{}
+	mi := &file_api_tasks_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetFilesRequest) ProtoMessage() {}
+
+func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
+func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ForgetFilesRequest) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *ForgetFilesRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+type ForgetFilesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         uint64                 `protobuf:"varint,1,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetFilesResponse) Reset() {
+	*x = ForgetFilesResponse{}
+	mi := &file_api_tasks_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetFilesResponse) ProtoMessage() {}
+
+func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
+func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *ForgetFilesResponse) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
 type ListDatasetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3790,7 +3887,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3802,7 +3899,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3815,7 +3912,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 type ListDatasetsResponse struct {
@@ -3827,7 +3924,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3839,7 +3936,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3852,7 +3949,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -3873,7 +3970,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +3982,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +3995,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -3934,7 +4031,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4043,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4056,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4001,7 +4098,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4013,7 +4110,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4026,7 +4123,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4060,7 +4157,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4072,7 +4169,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4085,7 +4182,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4114,7 +4211,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4126,7 +4223,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4139,7 +4236,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4179,7 +4276,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4191,7 +4288,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4204,7 +4301,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4223,7 +4320,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4332,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4345,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4267,7 +4364,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4376,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4389,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4300,6 +4397,138 @@ func (x *EndedResponse) GetJobs() []*AttemptID {
 		return x.Jobs
 	}
 	return nil
+}
+
+type DropCopiesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Copies        []*SurplusCopy         `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropCopiesRequest) Reset() {
+	*x = DropCopiesRequest{}
+	mi := &file_api_tasks_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropCopiesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropCopiesRequest) ProtoMessage() {}
+
+func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
+func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+type SurplusCopy struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Keepers       []string               `protobuf:"bytes,2,rep,name=keepers,proto3" json:"keepers,omitempty"` // stores that have read their copies since the caller stopped answering for its own
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurplusCopy) Reset() {
+	*x = SurplusCopy{}
+	mi := &file_api_tasks_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurplusCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurplusCopy) ProtoMessage() {}
+
+func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
+func (*SurplusCopy) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *SurplusCopy) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+func (x *SurplusCopy) GetKeepers() []string {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+type DropCopiesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropCopiesResponse) Reset() {
+	*x = DropCopiesResponse{}
+	mi := &file_api_tasks_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropCopiesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropCopiesResponse) ProtoMessage() {}
+
+func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
+func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 type TombstonesRequest struct {
@@ -4312,7 +4541,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4324,7 +4553,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4337,7 +4566,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4364,7 +4593,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4605,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4618,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -4766,7 +4995,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\"c\n" +
 	"\x13ListArchiveResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12'\n" +
-	"\aaliases\x18\x02 \x03(\v2\r.tess.v1.FileR\aaliases\"\x15\n" +
+	"\aaliases\x18\x02 \x03(\v2\r.tess.v1.FileR\aaliases\"@\n" +
+	"\x12ForgetFilesRequest\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\"+\n" +
+	"\x13ForgetFilesResponse\x12\x14\n" +
+	"\x05files\x18\x01 \x01(\x04R\x05files\"\x15\n" +
 	"\x13ListDatasetsRequest\"D\n" +
 	"\x14ListDatasetsResponse\x12,\n" +
 	"\bdatasets\x18\x01 \x03(\v2\x10.tess.v1.DatasetR\bdatasets\"R\n" +
@@ -4804,7 +5038,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fEndedRequest\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"7\n" +
 	"\rEndedResponse\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"@\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"A\n" +
+	"\x11DropCopiesRequest\x12,\n" +
+	"\x06copies\x18\x01 \x03(\v2\x14.tess.v1.SurplusCopyR\x06copies\"?\n" +
+	"\vSurplusCopy\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
+	"\akeepers\x18\x02 \x03(\tR\akeepers\"\x14\n" +
+	"\x12DropCopiesResponse\"@\n" +
 	"\x11TombstonesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x15\n" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
@@ -4827,20 +5067,23 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xe8\x03\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xb2\x04\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
 	"\rRemoveDataset\x12\x1d.tess.v1.RemoveDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
 	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12H\n" +
-	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12K\n" +
+	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12H\n" +
+	"\vForgetFiles\x12\x1b.tess.v1.ForgetFilesRequest\x1a\x1c.tess.v1.ForgetFilesResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
-	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\xc6\x01\n" +
+	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\x8d\x02\n" +
 	"\aCustody\x12<\n" +
 	"\aSetHash\x12\x17.tess.v1.SetHashRequest\x1a\x18.tess.v1.SetHashResponse\x12E\n" +
 	"\n" +
-	"Tombstones\x12\x1a.tess.v1.TombstonesRequest\x1a\x1b.tess.v1.TombstonesResponse\x126\n" +
+	"Tombstones\x12\x1a.tess.v1.TombstonesRequest\x1a\x1b.tess.v1.TombstonesResponse\x12E\n" +
+	"\n" +
+	"DropCopies\x12\x1a.tess.v1.DropCopiesRequest\x1a\x1b.tess.v1.DropCopiesResponse\x126\n" +
 	"\x05Ended\x12\x15.tess.v1.EndedRequest\x1a\x16.tess.v1.EndedResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
@@ -4855,7 +5098,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 68)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4904,162 +5147,172 @@ var file_api_tasks_proto_goTypes = []any{
 	(*FindAliasesResponse)(nil),  // 44: tess.v1.FindAliasesResponse
 	(*ListArchiveRequest)(nil),   // 45: tess.v1.ListArchiveRequest
 	(*ListArchiveResponse)(nil),  // 46: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 47: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 48: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 49: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 50: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 51: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 52: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 53: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 54: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 55: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 56: tess.v1.EndedResponse
-	(*TombstonesRequest)(nil),    // 57: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 58: tess.v1.TombstonesResponse
-	nil,                          // 59: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 60: tess.v1.JobSpec.EnvEntry
-	nil,                          // 61: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 62: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 63: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 64: tess.v1.Job.LabelsEntry
-	nil,                          // 65: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 66: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 67: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 68: tess.v1.Program
-	(*Needs)(nil),                // 69: tess.v1.Needs
-	(*Stored)(nil),               // 70: tess.v1.Stored
-	(*Manifest)(nil),             // 71: tess.v1.Manifest
-	(*Node)(nil),                 // 72: tess.v1.Node
-	(*Binding)(nil),              // 73: tess.v1.Binding
-	(*Directory)(nil),            // 74: tess.v1.Directory
-	(*AttemptID)(nil),            // 75: tess.v1.AttemptID
-	(Outcome)(0),                 // 76: tess.v1.Outcome
-	(*Usage)(nil),                // 77: tess.v1.Usage
-	(Cause)(0),                   // 78: tess.v1.Cause
-	(*File)(nil),                 // 79: tess.v1.File
-	(*Input)(nil),                // 80: tess.v1.Input
+	(*ForgetFilesRequest)(nil),   // 47: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 48: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 49: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 50: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 51: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 52: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 53: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 54: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 55: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 56: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 57: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 58: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 59: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 60: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 61: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 62: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 63: tess.v1.TombstonesResponse
+	nil,                          // 64: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 65: tess.v1.JobSpec.EnvEntry
+	nil,                          // 66: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 67: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 68: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 69: tess.v1.Job.LabelsEntry
+	nil,                          // 70: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 71: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 72: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 73: tess.v1.Program
+	(*Needs)(nil),                // 74: tess.v1.Needs
+	(*Stored)(nil),               // 75: tess.v1.Stored
+	(*Manifest)(nil),             // 76: tess.v1.Manifest
+	(*Node)(nil),                 // 77: tess.v1.Node
+	(*Binding)(nil),              // 78: tess.v1.Binding
+	(*Directory)(nil),            // 79: tess.v1.Directory
+	(*AttemptID)(nil),            // 80: tess.v1.AttemptID
+	(Outcome)(0),                 // 81: tess.v1.Outcome
+	(*Usage)(nil),                // 82: tess.v1.Usage
+	(Cause)(0),                   // 83: tess.v1.Cause
+	(*File)(nil),                 // 84: tess.v1.File
+	(*Input)(nil),                // 85: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	68, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	69, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	73, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	74, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	69, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	59, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	60, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	70, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	71, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	72, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	74, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	64, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	65, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	75, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	76, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	77, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	61, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	73, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	69, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	66, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	78, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	74, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	62, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	73, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	74, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	67, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	78, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	79, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	72, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	63, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	77, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	68, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	64, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	69, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	29, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	75, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	76, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	77, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	70, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	78, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	80, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	81, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	82, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	75, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	83, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	17, // 36: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 37: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 38: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	72, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	77, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 40: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	28, // 41: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	29, // 42: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	27, // 43: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	69, // 44: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	74, // 44: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 45: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	36, // 46: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	39, // 47: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	75, // 48: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	79, // 49: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	80, // 48: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	84, // 49: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 50: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	79, // 51: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	79, // 52: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	65, // 53: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	79, // 54: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	79, // 55: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	84, // 51: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	84, // 52: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	70, // 53: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	84, // 54: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	84, // 55: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
 	41, // 56: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	41, // 57: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	66, // 58: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	79, // 59: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	80, // 60: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	74, // 61: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	67, // 62: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	75, // 63: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	75, // 64: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	4,  // 65: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 66: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 67: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 68: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 69: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 70: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 71: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 72: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 73: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 74: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 75: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	30, // 76: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	32, // 77: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	34, // 78: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	37, // 79: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	40, // 80: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	42, // 81: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45, // 82: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	43, // 83: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	47, // 84: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	49, // 85: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	51, // 86: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	53, // 87: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	57, // 88: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	55, // 89: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 90: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 91: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 92: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 93: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 94: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 95: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 96: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 97: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 98: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 99: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 100: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	31, // 101: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	33, // 102: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	35, // 103: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	38, // 104: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	41, // 105: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	41, // 106: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	46, // 107: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	44, // 108: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	48, // 109: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	50, // 110: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	52, // 111: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	54, // 112: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	58, // 113: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	56, // 114: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	90, // [90:115] is the sub-list for method output_type
-	65, // [65:90] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	71, // 58: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	84, // 59: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	85, // 60: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	79, // 61: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	72, // 62: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	80, // 63: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	80, // 64: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	60, // 65: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	4,  // 66: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 67: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 68: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 69: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 70: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 71: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 72: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 73: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 74: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 75: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 76: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	30, // 77: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	32, // 78: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	34, // 79: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	37, // 80: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	40, // 81: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	42, // 82: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45, // 83: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	43, // 84: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	47, // 85: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	49, // 86: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	51, // 87: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	53, // 88: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	55, // 89: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	62, // 90: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	59, // 91: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	57, // 92: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 93: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 94: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 95: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 96: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 97: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 98: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 99: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 100: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 101: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 102: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 103: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	31, // 104: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	33, // 105: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	35, // 106: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	38, // 107: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	41, // 108: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	41, // 109: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	46, // 110: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	44, // 111: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	48, // 112: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	50, // 113: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	52, // 114: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	54, // 115: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	56, // 116: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	63, // 117: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	61, // 118: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	58, // 119: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	93, // [93:120] is the sub-list for method output_type
+	66, // [66:93] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -5081,7 +5334,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   68,
+			NumMessages:   73,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

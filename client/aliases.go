@@ -4,41 +4,32 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
 	"syscall"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 )
 
-// splitAliases returns one path of each file, and the others.
+// splitAliases returns one path of each file, and the others, as far as the origins can tell now. [Client.Get] finds those that they could not.
 func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, others []*api.File, _ error) {
-	aliases, pinned, unseen, refused := map[string]bool{}, map[string][]string{}, map[string][]string{}, map[string]string{}
-	var resp *api.FindAliasesResponse
+	aliases, pinned := map[string]bool{}, map[string][]string{}
 	for _, paths := range suspects(files, filesPerRequest) {
-		if resp.GetUnanswered() { // asking again would only wait again
-			resp.Unseen = paths
-		} else {
-			var err error
-			if resp, err = c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths}); err != nil {
-				return nil, nil, err
-			}
+		resp, err := c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths})
+		if err != nil {
+			return nil, nil, err
+		} else if resp.GetUnanswered() { // asking again would only wait again
+			break
 		}
 		for _, alias := range resp.GetAliases() {
 			aliases[alias] = true
 		}
 		for _, f := range resp.GetPinned() {
 			pinned[f.GetPath()] = f.GetOtherNames()
-		}
-		maps.Copy(refused, resp.GetRefused())
-		for _, path := range resp.GetUnseen() {
-			unseen[path] = resp.GetSilent()
 		}
 	}
 	for _, f := range files {
@@ -52,38 +43,7 @@ func (c *Client) splitAliases(ctx context.Context, files []*api.File) (kept, oth
 		}
 		kept = append(kept, f)
 	}
-	return kept, others, checkTwins(kept, unseen, refused)
-}
-
-// checkTwins refuses two paths that look like one file, if only origins that were silent could tell. unseen has those origins, by path.
-// It does the same if one of them is refused, for the cause that refused has. A size alone is no such sign, since any long list has equal ones.
-func checkTwins(files []*api.File, unseen map[string][]string, refused map[string]string) error {
-	if len(unseen)+len(refused) == 0 {
-		return nil
-	}
-	type look struct {
-		size int64
-		name string
-		sum  any
-	}
-	first := map[look]string{}
-	for _, f := range files {
-		key, sign := look{size: f.GetSize(), name: path.Base(f.GetPath())}, "name"
-		if f.Adler32 != nil {
-			key, sign = look{size: f.GetSize(), sum: f.GetAdler32()}, "adler32"
-		}
-		twin, ok := first[key]
-		if !ok {
-			first[key] = f.GetPath()
-		} else if cause := cmp.Or(refused[twin], refused[f.GetPath()]); cause != "" && twin != f.GetPath() {
-			return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%q and %q have the same size and %s, so one may be a link to the other, and %s", twin, f.GetPath(), sign, cause))
-		} else if silent := slices.Concat(unseen[twin], unseen[f.GetPath()]); len(silent) > 0 && twin != f.GetPath() {
-			return connect.NewError(connect.CodeUnavailable, fmt.Errorf(
-				"%q and %q have the same size and %s, so one may be a link to the other, and the origin %s has not told: add the list when it is up, or drain it",
-				twin, f.GetPath(), sign, silent[0]))
-		}
-	}
-	return nil
+	return kept, others, nil
 }
 
 // distinctFiles returns one entry for each local file: of its names, the first that passes the fewest symlinks.

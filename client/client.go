@@ -37,9 +37,10 @@ type Client struct {
 	Admin    api.AdminClient
 
 	*connections
-	token    string
-	patience time.Duration
-	notes    func(string)
+	token       string
+	patience    time.Duration
+	notes       func(string)
+	expectFiles uint64
 }
 
 // connections is what the clients made by As and WithPatience share.

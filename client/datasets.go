@@ -21,6 +21,24 @@ const (
 	MaxUploadBytes = 100 << 30
 )
 
+// Expecting returns a client that shares c's connections, and refuses to add a dataset that would not have just so many files.
+// No listing can show a data server that was never seen, so take the number from the experiment's own catalogue.
+func (c *Client) Expecting(files uint64) *Client {
+	expecting := *c
+	expecting.expectFiles = files
+	return &expecting
+}
+
+// add sends a request that may make a dataset.
+func (c *Client) add(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	req.ExpectFiles = c.expectFiles
+	d, err := c.Datasets.AddDataset(ctx, req)
+	if err == nil && !req.GetMore() && c.expectFiles > 0 && d.GetFiles() != c.expectFiles { // a leader of release 0.6 does not check
+		return nil, fmt.Errorf("%s was added with %d files, and %d are expected: remove it", Versioned(d), d.GetFiles(), c.expectFiles)
+	}
+	return d, err
+}
+
 // AddDataset registers files and folders of the archive where they lie. The origins list them.
 // An empty folder among them is refused, since it may be a disk that is not mounted.
 func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (*api.Dataset, error) {
@@ -30,7 +48,7 @@ func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (
 // AddPaths is AddDataset, and with skipEmpty takes the empty folders below the paths for unused ones.
 func (c *Client) AddPaths(ctx context.Context, name string, paths []string, skipEmpty bool) (*api.Dataset, error) {
 	if len(paths) <= filesPerRequest {
-		return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey(), SkipEmptyFolders: skipEmpty})
+		return c.add(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey(), SkipEmptyFolders: skipEmpty})
 	}
 	var files, aliases []*api.File
 	for part := range slices.Chunk(paths, filesPerRequest) {
@@ -44,8 +62,8 @@ func (c *Client) AddPaths(ctx context.Context, name string, paths []string, skip
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
-// known. An origin checks a file when it first reads it. A file that several of the paths lead to is taken once,
-// so an origin need be up only for files of one size that share an adler32, or with none their name.
+// known. An origin checks a file when it first reads it. A file that several of the paths lead to is taken once
+// if an origin that is up can tell. Otherwise [Client.Get] refuses the results.
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
 	return c.addFiles(ctx, name, files, nil)
 }
@@ -60,13 +78,13 @@ func (c *Client) addFiles(ctx context.Context, name string, files, aliases []*ap
 	}
 	key := NewKey()
 	for part := range slices.Chunk(append(aliases, found...), filesPerRequest) {
-		if _, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Key: key, Aliases: part, More: true}); err != nil {
+		if _, err := c.add(ctx, &api.AddDatasetRequest{Name: name, Key: key, Aliases: part, More: true}); err != nil {
 			return nil, err
 		}
 	}
 	for offset := 0; ; offset += filesPerRequest {
 		end := min(offset+filesPerRequest, len(files))
-		dataset, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{
+		dataset, err := c.add(ctx, &api.AddDatasetRequest{
 			Name: name, Key: key, Files: files[offset:end], Offset: uint64(offset), More: end < len(files),
 		})
 		if err != nil || end == len(files) {
@@ -77,7 +95,7 @@ func (c *Client) addFiles(ctx context.Context, name string, files, aliases []*ap
 
 // AddOutputs makes a dataset of those outputs of a complete task that match glob.
 func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob string) (*api.Dataset, error) {
-	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, FromTask: task, Glob: glob, Key: NewKey()})
+	return c.add(ctx, &api.AddDatasetRequest{Name: name, FromTask: task, Glob: glob, Key: NewKey()})
 }
 
 // UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
@@ -114,7 +132,7 @@ func (c *Client) UploadDataset(ctx context.Context, name string, files []File, p
 		return nil, fmt.Errorf("upload %s: %w", name, err)
 	}
 	defer c.unreserve(ctx, req.GetUpload())
-	dataset, err := c.Datasets.AddDataset(ctx, req)
+	dataset, err := c.add(ctx, req)
 	if err == nil {
 		c.note(leftOut...)
 	}

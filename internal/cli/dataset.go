@@ -39,11 +39,15 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 	task := cmd.Flags().Uint64("from-task", 0, "take the outputs of this complete `TASK`")
 	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
 	skipEmpty := cmd.Flags().Bool("skip-empty-folders", false, "take the empty folders below the paths for unused ones, and not for disks that are not mounted")
+	expect := cmd.Flags().Uint64("expect-files", 0, "refuse unless the dataset has just `N` files, as the experiment's catalogue says that it should")
 	_ = cmd.RegisterFlagCompletionFunc("from-task", completeTasks)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		sources := slices.DeleteFunc([]bool{len(args) > 1, *from != "", *task != 0}, func(given bool) bool { return !given })
 		if len(sources) != 1 {
 			return errors.New("give exactly one of: paths in the archive, --from FILE, or --from-task TASK")
+		}
+		if cmd.Flags().Changed("expect-files") && *expect == 0 {
+			return errors.New("--expect-files must be at least 1, since a dataset cannot be empty")
 		}
 		if *glob != "" && *task == 0 {
 			return errors.New("--glob goes with --from-task")
@@ -52,6 +56,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 	}
 	return onGrid(cmd, func(c *client.Client, args []string) (err error) {
 		var dataset *api.Dataset
+		c = c.Expecting(*expect)
 		switch {
 		case *task != 0:
 			dataset, err = c.AddOutputs(cmd.Context(), args[0], *task, *glob)

@@ -48,6 +48,9 @@ func newGridCommand() *cobra.Command {
 		default:
 			err = printGrid(newTable(cmd.OutOrStdout()), grid)
 		}
+		if !*asJSON {
+			warn(cmd, grid.GetWarnings())
+		}
 		if n := len(grid.GetProblems()); err == nil && *check && n > 0 {
 			return fmt.Errorf("the grid has %s", counted(n, "problem"))
 		}

@@ -44,6 +44,7 @@ type settingsEntry struct {
 	OutputQuota       units.Size     `yaml:"output_quota,omitempty"`
 	MaxOutput         units.Size     `yaml:"max_output,omitempty"`
 	MaxLog            units.Size     `yaml:"max_log,omitempty"`
+	Copies            uint32         `yaml:"copies,omitempty"`
 }
 
 type providerEntry struct {
@@ -61,7 +62,7 @@ func (f *gridFile) layout() *api.Layout {
 	l := &api.Layout{Settings: &api.Settings{
 		LeaseS: s.Lease.Std().Seconds(), Policy: s.Policy, HalfLifeS: s.HalfLife.Std().Seconds(), MaxWaitS: s.MaxWait.Std().Seconds(),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog),
+		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog), Copies: s.Copies,
 	}}
 	for _, r := range f.Regions {
 		l.Regions = append(l.Regions, &api.Region{Name: r.Name, LinkBytesPerS: float64(r.Link)})
@@ -90,7 +91,7 @@ func newGridFile(l *api.Layout) *gridFile {
 	f := &gridFile{Version: gridFileVersion, Settings: settingsEntry{
 		Lease: duration(s.LeaseS), Policy: s.Policy, HalfLife: duration(s.HalfLifeS), MaxWait: duration(s.MaxWaitS),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
-		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes),
+		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes), Copies: s.Copies,
 	}}
 	for _, r := range l.Regions {
 		entry := regionEntry{Name: r.Name, Link: units.Rate(r.LinkBytesPerS)}

@@ -20,7 +20,6 @@ func newOriginCommand() *cobra.Command {
 	var spool units.Size
 	cmd := newRoleCommand(api.Role_ROLE_ORIGIN, "Serve an archive to the caches", &options, func(ctx context.Context, n *node.Node) (err error) {
 		where.Dial, where.Roster = n.Dialer.DialContext, filepath.Join(n.Dir, "data-servers")
-		where.Folders = filepath.Join(n.Dir, "folders")
 		if cfg.Archive, err = archive.Open(where); err != nil {
 			return err
 		}

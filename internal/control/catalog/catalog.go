@@ -89,6 +89,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Err = addAliases(tx, c.GetAliases())
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
+	case c.GetVersion() == version && c.GetGone() != nil:
+		markGone(tx, c.GetGone())
 	case c.GetVersion() == version && c.GetForget() != nil:
 		result.More = forget(tx, c.GetForget().GetObjects())
 	default:

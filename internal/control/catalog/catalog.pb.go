@@ -35,6 +35,7 @@ type Command struct {
 	//	*Command_Forget
 	//	*Command_ProvenAppend
 	//	*Command_Aliases
+	//	*Command_Gone
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -138,6 +139,15 @@ func (x *Command) GetAliases() *Append {
 	return nil
 }
 
+func (x *Command) GetGone() *Gone {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Gone); ok {
+			return x.Gone
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -166,6 +176,10 @@ type Command_Aliases struct {
 	Aliases *Append `protobuf:"bytes,7,opt,name=aliases,proto3,oneof"` // registers its files as a proven append does, as further names in a dataset that is not sealed yet
 }
 
+type Command_Gone struct {
+	Gone *Gone `protobuf:"bytes,8,opt,name=gone,proto3,oneof"`
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
@@ -178,6 +192,61 @@ func (*Command_ProvenAppend) isCommand_Kind() {}
 
 func (*Command_Aliases) isCommand_Kind() {}
 
+func (*Command_Gone) isCommand_Kind() {}
+
+// Gone is an admin's word that an origin no longer has some paths of the archive.
+type Gone struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        string                 `protobuf:"bytes,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gone) Reset() {
+	*x = Gone{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gone) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gone) ProtoMessage() {}
+
+func (x *Gone) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gone.ProtoReflect.Descriptor instead.
+func (*Gone) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gone) GetOrigin() string {
+	if x != nil {
+		return x.Origin
+	}
+	return ""
+}
+
+func (x *Gone) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
 // Forget drops some entries of files whose objects are tombstoned, and that no task or dataset names.
 type Forget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +257,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +269,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +282,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Forget) GetObjects() string {
@@ -234,7 +303,7 @@ type Tombstoned struct {
 
 func (x *Tombstoned) Reset() {
 	*x = Tombstoned{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +315,7 @@ func (x *Tombstoned) String() string {
 func (*Tombstoned) ProtoMessage() {}
 
 func (x *Tombstoned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +328,7 @@ func (x *Tombstoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstoned.ProtoReflect.Descriptor instead.
 func (*Tombstoned) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tombstoned) GetObjects() string {
@@ -294,7 +363,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +375,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +388,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Append) GetOwner() string {
@@ -402,7 +471,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +483,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +496,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Seal) GetAdmin() bool {
@@ -504,7 +573,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +585,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +598,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Variant) GetDataset() string {
@@ -561,7 +630,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +642,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +655,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Header) GetId() uint64 {
@@ -641,7 +710,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +722,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +735,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Place) GetRegistrations() []*Registration {
@@ -685,13 +754,14 @@ type Registration struct {
 	Lagging       []string               `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`                                                                                   // origins that had an earlier version when the entry was made
 	VersionFloor  uint32                 `protobuf:"varint,6,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`                                                    // as it was then; each restore raises it
 	OtherNames    []string               `protobuf:"bytes,7,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"`                                                           // that its entry stands for, if that is pinned
+	Gone          []string               `protobuf:"bytes,8,rep,name=gone,proto3" json:"gone,omitempty"`                                                                                         // origins that an admin has said no longer have it, until they are seen with it again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +773,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +786,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Registration) GetFile() uint64 {
@@ -768,6 +838,13 @@ func (x *Registration) GetOtherNames() []string {
 	return nil
 }
 
+func (x *Registration) GetGone() []string {
+	if x != nil {
+		return x.Gone
+	}
+	return nil
+}
+
 // Page is a run of a dataset's members.
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -781,7 +858,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +870,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +883,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -849,7 +926,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +938,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +951,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -909,7 +986,7 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xfc\x02\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xa9\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
@@ -917,8 +994,12 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\rstrict_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fstrictAppend\x121\n" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forget\x12>\n" +
 	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
-	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliasesB\x06\n" +
-	"\x04kind\"\"\n" +
+	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliases\x12+\n" +
+	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04goneB\x06\n" +
+	"\x04kind\"4\n" +
+	"\x04Gone\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"\"\n" +
 	"\x06Forget\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\">\n" +
 	"\n" +
@@ -964,7 +1045,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vremoval_key\x18\x06 \x01(\tR\n" +
 	"removalKey\"L\n" +
 	"\x05Place\x12C\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xaa\x03\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xbe\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
@@ -975,7 +1056,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\alagging\x18\x05 \x03(\tR\alagging\x12#\n" +
 	"\rversion_floor\x18\x06 \x01(\rR\fversionFloor\x12\x1f\n" +
 	"\vother_names\x18\a \x03(\tR\n" +
-	"otherNames\x1a9\n" +
+	"otherNames\x12\x12\n" +
+	"\x04gone\x18\b \x03(\tR\x04gone\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a=\n" +
@@ -1005,47 +1087,49 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),            // 0: tess.catalog.v1.Command
-	(*Forget)(nil),             // 1: tess.catalog.v1.Forget
-	(*Tombstoned)(nil),         // 2: tess.catalog.v1.Tombstoned
-	(*Append)(nil),             // 3: tess.catalog.v1.Append
-	(*Seal)(nil),               // 4: tess.catalog.v1.Seal
-	(*Variant)(nil),            // 5: tess.catalog.v1.Variant
-	(*Header)(nil),             // 6: tess.catalog.v1.Header
-	(*Place)(nil),              // 7: tess.catalog.v1.Place
-	(*Registration)(nil),       // 8: tess.catalog.v1.Registration
-	(*Page)(nil),               // 9: tess.catalog.v1.Page
-	(*Counters)(nil),           // 10: tess.catalog.v1.Counters
-	nil,                        // 11: tess.catalog.v1.Variant.LabelsEntry
-	nil,                        // 12: tess.catalog.v1.Registration.StampsEntry
-	nil,                        // 13: tess.catalog.v1.Registration.UncomparedEntry
-	(*api.SetHashRequest)(nil), // 14: tess.v1.SetHashRequest
-	(*api.File)(nil),           // 15: tess.v1.File
-	(*api.Dataset)(nil),        // 16: tess.v1.Dataset
+	(*Gone)(nil),               // 1: tess.catalog.v1.Gone
+	(*Forget)(nil),             // 2: tess.catalog.v1.Forget
+	(*Tombstoned)(nil),         // 3: tess.catalog.v1.Tombstoned
+	(*Append)(nil),             // 4: tess.catalog.v1.Append
+	(*Seal)(nil),               // 5: tess.catalog.v1.Seal
+	(*Variant)(nil),            // 6: tess.catalog.v1.Variant
+	(*Header)(nil),             // 7: tess.catalog.v1.Header
+	(*Place)(nil),              // 8: tess.catalog.v1.Place
+	(*Registration)(nil),       // 9: tess.catalog.v1.Registration
+	(*Page)(nil),               // 10: tess.catalog.v1.Page
+	(*Counters)(nil),           // 11: tess.catalog.v1.Counters
+	nil,                        // 12: tess.catalog.v1.Variant.LabelsEntry
+	nil,                        // 13: tess.catalog.v1.Registration.StampsEntry
+	nil,                        // 14: tess.catalog.v1.Registration.UncomparedEntry
+	(*api.SetHashRequest)(nil), // 15: tess.v1.SetHashRequest
+	(*api.File)(nil),           // 16: tess.v1.File
+	(*api.Dataset)(nil),        // 17: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
-	3,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	14, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	3,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
-	1,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
-	3,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
-	3,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
-	15, // 6: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	4,  // 7: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	5,  // 8: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	11, // 9: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	16, // 10: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	4,  // 11: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	8,  // 12: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	12, // 13: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	13, // 14: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	4,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
+	15, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	4,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
+	2,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
+	4,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
+	4,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
+	1,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
+	16, // 7: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	5,  // 8: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	6,  // 9: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	12, // 10: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	17, // 11: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	5,  // 12: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	9,  // 13: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	13, // 14: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	14, // 15: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1060,6 +1144,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_Forget)(nil),
 		(*Command_ProvenAppend)(nil),
 		(*Command_Aliases)(nil),
+		(*Command_Gone)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1067,7 +1152,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -151,6 +151,7 @@ func setHash(tx *record.Txn, req *api.SetHashRequest) ([]byte, error) {
 		if s.GetFile() == f.GetId() && bytes.Equal(f.GetHash(), req.GetHash()) {
 			s.Claimant = ""
 			s.stamp(req.GetStamps())
+			s.seenAgain(req.GetStamps())
 			tx.Put(placeKey(&f), place)
 		}
 	}

@@ -77,6 +77,7 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		}
 		if claimant == "" {
 			place.settleOn(tx, s, f.GetSize())
+			s.seenAgain(v.stamps)
 		}
 		s.note(v, len(entry.GetHash()) > 0)
 		tx.Put(placeKey(f), place)
@@ -240,9 +241,9 @@ func Unread(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 
 // Past is what the catalogue knows of the copies of a file's path.
 type Past struct {
-	Seen      []string // origins that have had one, of any version
-	Read      bool     // an entry of the file's size has a hash
-	Unstamped bool     // the file is an entry that no origin has been seen with
+	Copies
+	Read      bool // an entry of the file's size has a hash
+	Unstamped bool // the file is an entry that no origin has been seen with
 }
 
 // PastOf takes an entry or a listed file.
@@ -251,8 +252,8 @@ func PastOf(r pebble.Reader, f *api.File) (past Past, _ error) {
 	if _, err := record.Get(r, placeKey(f), place); err != nil {
 		return past, err
 	}
+	past.Copies = place.copies(func(*Registration) bool { return true })
 	for _, s := range place.GetRegistrations() {
-		past.Seen = slices.Concat(past.Seen, api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared()))
 		other, err := File(r, s.GetFile())
 		if err != nil {
 			return past, err
@@ -289,18 +290,4 @@ func Vouched(r pebble.Reader, id uint64) (bool, error) {
 	place := &Place{}
 	_, err = record.Get(r, placeKey(entry), place)
 	return len(entry.GetHash()) > 0 || slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool { return s.GetFile() == id && s.GetClaimant() == "" }), err
-}
-
-// FirstUnder returns the first path under a folder that the archive is known to have had and that pick accepts, or "".
-func FirstUnder(r pebble.Reader, folder string, pick func(path string) bool) (first string, err error) {
-	archive, endMark := placesKey("").Text(""), len(record.Key(nil).Text(""))
-	under := record.Key(string(archive) + folder + "/")
-	err = record.Each(r, under, under.End(), func(key record.Key, p *Place) (bool, error) {
-		path := string(key[len(archive) : len(key)-endMark])
-		if slices.ContainsFunc(p.GetRegistrations(), func(s *Registration) bool { return s.GetClaimant() == "" }) && pick(path) {
-			first = path
-		}
-		return first == "", nil
-	})
-	return first, err
 }

@@ -9,11 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"example.org/tess/api"
-	"example.org/tess/internal/control/catalog"
-	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/syntax/glob"
@@ -92,7 +88,11 @@ func (ls *lister) listNamed(ctx context.Context, origins []*api.Node, paths []st
 		}
 	}
 	all := func(string) bool { return true }
-	if err := ls.checkEmptyFolders(ctx, l, paths, all); err != nil {
+	if err := checkNamedFolders(l.empty, paths); err != nil {
+		return nil, nil, err
+	}
+	folders := slices.DeleteFunc(slices.Clone(paths), func(path string) bool { return isFile[path] || l.missing[path] })
+	if err := ls.checkKnownFolders(ctx, origins, l, scope{folders, all, all}); err != nil {
 		return nil, nil, err
 	}
 	filled := foldersOf(l.files)
@@ -122,29 +122,15 @@ func foldersOf(files []listedFile) map[string]bool {
 	return folders
 }
 
-// checkEmptyFolders refuses a listing in which an empty folder may stand for a disk that is not mounted:
-// one that was named, or one that has had a wanted file that is now nowhere.
-func (ls *lister) checkEmptyFolders(ctx context.Context, l originListing, named []string, wanted func(path string) bool) error {
-	if len(l.empty) == 0 {
-		return nil
-	}
-	const advice = "is it mounted? If it is meant to be empty, remove it or put a file in it"
-	listed, sorted := pathsOf(l.files), slices.Sorted(slices.Values(named))
-	_, err := frontend.Browse(ctx, ls.Front, func(r pebble.Reader) (none struct{}, _ error) {
-		for _, folder := range l.empty {
-			if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed && !folder.ordinary {
-				return none, invalid("the folder %q is empty at %s; %s", folder.path, folder.where, advice)
-			}
-			gone, err := catalog.FirstUnder(r, folder.path, func(path string) bool { return !listed[path] && wanted(path) })
-			if err != nil {
-				return none, err
-			} else if gone != "" {
-				return none, invalid("the folder %q is empty at %s, and has had %q; %s", folder.path, folder.where, gone, advice)
-			}
+// checkNamedFolders refuses a listing in which a folder that was named is empty, since it may stand for a disk that is not mounted.
+func checkNamedFolders(empty []emptyFolder, named []string) error {
+	sorted := slices.Sorted(slices.Values(named))
+	for _, folder := range empty {
+		if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed && !folder.ordinary {
+			return invalid("the folder %q is empty at %s; is it mounted? If it is meant to be empty, remove it or put a file in it", folder.path, folder.where)
 		}
-		return none, nil
-	})
-	return err
+	}
+	return nil
 }
 
 // checkUnused leaves it to the user to tell an unused folder from the mount point of a disk that is away, since no listing can.
@@ -224,8 +210,14 @@ func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base st
 			named = append(named, folder.path)
 		}
 	}
-	if err := ls.checkEmptyFolders(ctx, l, named, wanted); err != nil {
+	if err := checkNamedFolders(l.empty, named); err != nil {
 		return nil, err
+	}
+	reached := anyPattern(glob.ReachesInto)
+	if !pathsOf(l.files)[base] {
+		if err := ls.checkKnownFolders(ctx, origins, l, scope{[]string{base}, wanted, reached}); err != nil {
+			return nil, err
+		}
 	}
 	unmatched := slices.Clone(patterns)
 	if !slices.ContainsFunc(l.files, func(f listedFile) bool {
@@ -236,5 +228,5 @@ func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base st
 	}) {
 		return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", unmatched[0])
 	}
-	return l.files, ls.checkUnused(l.empty, anyPattern(glob.ReachesInto))
+	return l.files, ls.checkUnused(l.empty, reached)
 }

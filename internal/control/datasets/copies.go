@@ -18,7 +18,7 @@ import (
 )
 
 // A file with no adler32 in the catalogue gets its hash, when it is added or first read, only from copies that all agree.
-// Each origin that has been seen with its path has a say until it is drained, or shows that its copy is gone.
+// Each origin that has been seen with its path has a say until it is drained, shows that its copy is gone, or an admin says so.
 // If a list named the path again after it was read, and some origin was silent, any may have a newer version, so all have a say.
 
 // hashPatience is how long an origin has to say how its reading is going, which it does within a second.
@@ -59,7 +59,7 @@ func holders(origins []*api.Node, f *api.File) []*api.Node {
 // An operator does without an origin by draining it.
 func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) bool {
 	silent := answer == nil || answer.GetPending() || answer.GetFailed()
-	return !origin.GetDraining() && (silent && (seen || suspected) || answer.GetUnproven() && seen)
+	return !origin.GetDraining() && (silent && (seen || suspected) || (answer.GetUnproven() || answer.GetNoFolder()) && seen)
 }
 
 // Vouch implements api.ReplicasHandler.
@@ -69,8 +69,17 @@ func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.Vouc
 		if err != nil {
 			return nil, err
 		}
+		entry, err := catalog.File(r, req.GetFile())
+		if err != nil {
+			return nil, err
+		}
+		past, err := catalog.PastOf(r, entry)
+		if err != nil {
+			return nil, err
+		}
+		caller := auth.Caller(ctx).GetName()
 		names, err := catalog.OtherNames(r, req.GetFile())
-		return &api.VouchResponse{Vouched: vouched, OtherNames: names}, err
+		return &api.VouchResponse{Vouched: vouched, OtherNames: names, Seen: slices.Contains(past.Seen, caller), Gone: slices.Contains(past.Gone, caller)}, err
 	})
 }
 

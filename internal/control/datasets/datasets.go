@@ -91,6 +91,9 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if n := req.GetOffset() + uint64(len(l.Files)); !req.GetMore() && req.GetExpectFiles() > 0 && n != req.GetExpectFiles() {
+		return nil, invalid("the dataset would have %d files, and %d are expected: a disk or a data server may be away, or the paths may be wrong", n, req.GetExpectFiles())
+	}
 	return svc.appendListing(ctx, req, l)
 }
 

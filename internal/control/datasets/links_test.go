@@ -174,9 +174,6 @@ func TestAPathThatIsRefusedHidesNoOtherOfAList(t *testing.T) {
 	if files := g.entries(g.add("--from", "list")); len(files) != 51 {
 		t.Errorf("50 files, a link to one and a bad path count as %d", len(files))
 	}
-	g.relink(g.Archive, "a/meta", "/outside")
-	g.Write(g.Work, "list", []byte(list+"a/meta\t3\n"))
-	g.refuses(`"a/meta" cannot be served`, "dataset", "add", "d", "--from", "list")
 }
 
 func TestAliasesDoNotUseUpWhatAnAddCompares(t *testing.T) {

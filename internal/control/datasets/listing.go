@@ -79,22 +79,16 @@ type originListing struct {
 	empty    []emptyFolder
 	missing  map[string]bool   // at all of them
 	unproven map[string]string // why one of them may have more than it has listed
+	noFolder map[string]string // of one origin: the folder that it lacks above a missing path
 	refused  map[string]string // why a path cannot be served, if the lister is lenient
 }
 
 // askOrigins returns each origin's files at or under some paths, or those of them that keep accepts.
 // It fails if one does not answer.
 func (ls *lister) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (originListing, error) {
-	listings := make([]originListing, len(origins))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, origin := range origins {
-		group.Go(func() (err error) {
-			listings[i], err = ls.listOrigin(ctx, origin, paths, keep, ls.grow)
-			return originError(origin, err)
-		})
-	}
 	all := originListing{missing: map[string]bool{}, unproven: map[string]string{}}
-	if err := group.Wait(); err != nil {
+	listings, err := ls.askEach(ctx, origins, paths, keep)
+	if err != nil {
 		return all, err
 	}
 	for _, path := range paths {
@@ -109,6 +103,19 @@ func (ls *lister) askOrigins(ctx context.Context, origins []*api.Node, paths []s
 		}
 	}
 	return all, nil
+}
+
+// askEach is askOrigins, and keeps their answers apart.
+func (ls *lister) askEach(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) ([]originListing, error) {
+	listings := make([]originListing, len(origins))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, origin := range origins {
+		group.Go(func() (err error) {
+			listings[i], err = ls.listOrigin(ctx, origin, paths, keep, ls.grow)
+			return originError(origin, err)
+		})
+	}
+	return listings, group.Wait()
 }
 
 func tooManyListed() error {
@@ -146,7 +153,7 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 			err = liveness.ErrSilent
 		}
 	}()
-	l = originListing{missing: map[string]bool{}, unproven: map[string]string{}, refused: map[string]string{}}
+	l = originListing{missing: map[string]bool{}, unproven: map[string]string{}, noFolder: map[string]string{}, refused: map[string]string{}}
 	stream, err := ls.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true, AllowRefused: ls.lenient})
 	if err != nil {
 		return l, err
@@ -168,6 +175,7 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 			where := fmt.Sprintf("the data server %s of the origin %s", part.GetServer(), origin.GetName())
 			l.empty = append(l.empty, emptyFolder{where, part.GetPath(), part.GetOrdinary()})
 		}
+		maps.Copy(l.noFolder, page.GetNoFolder())
 		maps.Copy(l.refused, page.GetRefused())
 		others := map[int][]uint64{}
 		for _, c := range page.GetOtherCopies() {

@@ -190,6 +190,9 @@ func (svc *Service) askStamps(ctx context.Context, files []*api.File) map[copyAt
 		for path := range l.unproven {
 			answers[copyAt{origin, path}] = unproven
 		}
+		for path := range l.noFolder {
+			answers[copyAt{origin, path}] = unproven
+		}
 		for _, listed := range l.files {
 			answers[copyAt{origin, listed.GetPath()}] = told
 			if f := asked[listed.GetPath()]; f.GetSize() == listed.GetSize() {

@@ -183,11 +183,11 @@ func TestAnOriginThatLackedAFileMayHaveItsNewVersion(t *testing.T) {
 	g.awaitsCopy(g.add("--from", "list"), "f")
 }
 
-func TestADeletedCopyIsNotWaitedForAndAnUnmountedOneIs(t *testing.T) {
+func TestOnlyACopyThatIsShownOrSaidToBeDeletedIsNotWaitedFor(t *testing.T) {
 	t.Parallel()
 	g, b := start(t, func(*api.Settings) {}), t.TempDir()
 	for _, root := range []string{g.Archive, b} {
-		for _, name := range []string{"run/emptied/f", "run/disk/f", "run/big"} {
+		for _, name := range []string{"run/thinned/f", "run/thinned/g", "run/emptied/f", "run/disk/f", "run/zfs/f", "run/big"} {
 			g.Write(root, name, []byte("good"))
 		}
 		g.check(os.Truncate(root+"/run/big", 5<<30)) // too much to compare at the add
@@ -195,8 +195,13 @@ func TestADeletedCopyIsNotWaitedForAndAnUnmountedOneIs(t *testing.T) {
 	g.addOrigin("b", b)
 	g.add("run")
 	g.check(os.Remove(b+"/run/emptied/f"), os.Rename(b+"/run/disk", b+"/away"), os.Mkdir(b+"/run/disk", 0o755))
-	g.gives("good", g.add("run/emptied/f"), "run/emptied/f")
-	g.awaitsCopy(g.add("run/disk/f"), "run/disk/f")
+	g.check(os.Remove(b+"/run/thinned/f"), os.Rename(b+"/run/zfs", b+"/exported"))
+	g.gives("good", g.add("run/thinned/f"), "run/thinned/f")
+	for _, folder := range []string{"run/emptied", "run/zfs", "run/disk"} {
+		task := g.awaitsCopy(g.add(folder+"/f"), folder+"/f")
+		g.Run("admin", "forget", "b", folder)
+		g.prints(task, "good")
+	}
 }
 
 func TestTheCopiesOfAListsFilesHaveTheirSay(t *testing.T) {
@@ -243,34 +248,4 @@ func TestAListNamesEachFileOnce(t *testing.T) {
 	g.check(os.Symlink("v2", g.Archive+"/latest"))
 	g.Write(g.Work, "list", []byte("latest/a\t1\nv2/a\t1\nlatest/b\t1\nnot/yet\t1\n"))
 	g.adds("latest/b not/yet v2/a", "--from", "list")
-}
-
-func TestAListWithTwinsNeedsTheOriginThatHasThem(t *testing.T) {
-	t.Parallel()
-	g := start(t, func(*api.Settings) {})
-	b := g.addMirror()
-	g.Write(g.Archive, "x/a", []byte("1"))
-	g.Write(g.Archive, "y/a", []byte("1"))
-	b.down.Store(true)
-	for list, want := range map[string]string{
-		"v2/a\t1\nlatest/a\t1\n":                 "",
-		"x/a\t1\nlatest/a\t1\n":                  "",
-		"v2\t1\t00320032\nlatest\t1\t00320032\n": "",
-		"x/a\t1\ny/a\t1\n":                       "x/a y/a",
-		"v1/a\t1\nv2/a\t2\nv2/b\t2\n":            "v1/a v2/a v2/b",
-		"v1/a\t1\t00310031\nv2/a\t1\t00320032\n": "v1/a v2/a",
-	} {
-		g.Write(g.Work, "list", []byte(list))
-		if want == "" {
-			g.refuses("one may be a link to the other, and the origin b", "dataset", "add", "d", "--from", "list")
-		} else {
-			g.adds(want, "--from", "list")
-		}
-	}
-	g.Run("admin", "node", "drain", "b")
-	g.Write(g.Work, "list", []byte("v2/a\t1\nlatest/a\t1\n"))
-	g.Eventually("the drain to count", func() bool {
-		_, _, code := g.Try("dataset", "add", "d", "--from", "list")
-		return code == 0
-	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/syntax/units"
 )
@@ -61,6 +62,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 		add(checkQuorum, "the quorum has no margin: commits stop if one of %s fails", strings.Join(healthy, ", "))
 	}
 	problems = append(problems, found.copyProblems()...)
+	problems = append(problems, found.furtherCopies()...)
 	for _, text := range state.Problems {
 		add(checkNoCommits, "%s", text)
 	}
@@ -131,24 +133,48 @@ func reported(n *api.Node, status *api.NodeStatus) (problems []problem) {
 }
 
 func nearlyFull(status *api.NodeStatus) bool {
-	used, free := float64(status.GetUsedBytes()), float64(status.GetFreeBytes())
-	return status.GetFull() || used > api.NearlyFull*(used+free)
+	return status.GetFull() || placement.SpaceOf(status).BelowReserve() < 0
 }
 
 // roomElsewhere reports whether the stores that are not nearly full can give new outputs their two copies, at two sites if the stores have that many.
 func roomElsewhere(state *api.GridState) bool {
-	roomy, roomySites, sites := 0, map[string]bool{}, map[string]bool{}
+	var stores []*api.Node
 	for _, n := range state.Nodes {
-		if n.Node.Role != api.Role_ROLE_STORE || n.Node.Draining {
-			continue
-		}
-		site := cmp.Or(n.Node.Site, "store "+n.Node.Name) // those with no stated site are taken to be apart
-		sites[site] = true
-		if n.Up && !nearlyFull(n.Status) {
-			roomy, roomySites[site] = roomy+1, true
+		if n.Node.Role == api.Role_ROLE_STORE {
+			stores = append(stores, n.Node)
 		}
 	}
-	return roomy >= 2 && len(roomySites) >= min(len(sites), 2)
+	roomy := slices.DeleteFunc(placement.Roomy(state.Nodes, 0), func(n *api.Node) bool { return n.Role != api.Role_ROLE_STORE })
+	return len(roomy) >= placement.Least && (placement.Apart(roomy) || !placement.Apart(placement.Staying(stores)))
+}
+
+// findWarnings says what one more fault would make a problem. That fails no check: a store can still be restarted or upgraded safely.
+func findWarnings(nodes []*api.NodeState, policy placement.Policy) []string {
+	short := policy.Shortfall(nodes)
+	if short == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("the stores could not absorb the loss of one: the others would lack room to copy %s of outputs again; add a store, or free space", units.Size(short).Human())}
+}
+
+// furtherCopies says what keeps the stores' counts from showing that each object has as many copies as the settings ask.
+func (e evidence) furtherCopies() (problems []problem) {
+	if e.policy.Copies <= placement.Least {
+		return nil
+	}
+	if n := len(placement.Staying(e.stores.stores)); n < e.policy.Copies {
+		return []problem{{check: checkSingleCopy, text: fmt.Sprintf("the settings ask for %d copies, and only %d stores are staying", e.policy.Copies, n)}}
+	}
+	for _, store := range e.stores.stores {
+		switch s := e.stores.answers[store.GetName()].Standing; {
+		case s == nil || s.Surveyed == nil: // each is named elsewhere
+		case s.Copies == 0:
+			problems = append(problems, problem{check: checkSingleCopy, text: "store " + store.GetName() + " is of an older release, which keeps two copies: upgrade it"})
+		case s.Copies != e.policy.Copies:
+			problems = append(problems, problem{check: checkSingleCopy, counting: true, text: "store " + store.GetName() + " is still making the further copies that the settings ask for"})
+		}
+	}
+	return problems
 }
 
 // copyProblems says what keeps the stores' own counts of single copies from being the whole truth.

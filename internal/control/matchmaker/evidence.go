@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 )
@@ -23,6 +24,7 @@ type evidence struct {
 	group      replica.Status
 	abstaining map[string]string // why a matchmaker does not vote, by name
 	stores     storePoll
+	policy     placement.Policy
 	stranded   string   // why the origins that are down or draining cannot be done without
 	troubles   []string // that the registry knows of
 	audit      *audit   // nil unless there is one of the stores as they are

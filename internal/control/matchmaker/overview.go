@@ -12,6 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -98,7 +99,8 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found := o.gather(ctx, state.Nodes, r)
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
-	state.Leader = found.group.Leader
+	found.policy = placement.Of(o.node.Directory())
+	state.Leader, state.Warnings = found.group.Leader, findWarnings(state.Nodes, found.policy)
 	return state, findProblems(state, found, time.Now()), nil
 }
 

@@ -21,7 +21,7 @@ func (q *Queue) Needed() uint32 {
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
-	return c.GetSweep().GetNamesHolds()
+	return c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds()
 }
 
 // format is that of c and of the records once it has been applied. Holding c back is not enough: a snapshot or a backup

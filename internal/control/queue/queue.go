@@ -129,6 +129,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.archiveUsage(kind.ArchiveUsage)
 	case *Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
+	case *Command_DropCopies:
+		s.counters.DroppedCopies += uint64(len(kind.DropCopies.GetObjects()))
 	case *Command_Refusal:
 		s.keepRefusal(kind.Refusal)
 	case *Command_Sweep:

@@ -76,7 +76,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -104,6 +104,7 @@ type Command struct {
 	//	*Command_TrimTombstones
 	//	*Command_ArchiveUsage
 	//	*Command_Refusal
+	//	*Command_DropCopies
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -325,6 +326,15 @@ func (x *Command) GetRefusal() *Refusal {
 	return nil
 }
 
+func (x *Command) GetDropCopies() *DropCopies {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_DropCopies); ok {
+			return x.DropCopies
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -414,6 +424,10 @@ type Command_Refusal struct {
 	Refusal *Refusal `protobuf:"bytes,80,opt,name=refusal,proto3,oneof"`
 }
 
+type Command_DropCopies struct {
+	DropCopies *DropCopies `protobuf:"bytes,140,opt,name=drop_copies,json=dropCopies,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -456,7 +470,63 @@ func (*Command_ArchiveUsage) isCommand_Kind() {}
 
 func (*Command_Refusal) isCommand_Kind() {}
 
+func (*Command_DropCopies) isCommand_Kind() {}
+
 func (*Command_Abandon) isCommand_Kind() {}
+
+// DropCopies lets one store delete its surplus copies of some objects, once. Unlike a tombstone it is not kept for stores to read,
+// since by the time that an old disk came back, the other copies might be gone.
+type DropCopies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         string                 `protobuf:"bytes,1,opt,name=store,proto3" json:"store,omitempty"`
+	Objects       []string               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DropCopies) Reset() {
+	*x = DropCopies{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DropCopies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DropCopies) ProtoMessage() {}
+
+func (x *DropCopies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DropCopies.ProtoReflect.Descriptor instead.
+func (*DropCopies) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DropCopies) GetStore() string {
+	if x != nil {
+		return x.Store
+	}
+	return ""
+}
+
+func (x *DropCopies) GetObjects() []string {
+	if x != nil {
+		return x.Objects
+	}
+	return nil
+}
 
 // Batch is the dispatcher's command. Its operations apply in order, and each gets a Verdict.
 type Batch struct {
@@ -470,7 +540,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +552,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[1]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +565,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Batch) GetOps() []*Op {
@@ -536,7 +606,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +618,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +631,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Op) GetBind() *Run {
@@ -632,7 +702,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +714,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +727,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Trim) GetId() *api.AttemptID {
@@ -693,7 +763,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +775,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +788,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Fail) GetTask() uint64 {
@@ -755,7 +825,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +837,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +850,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Stay) GetId() *api.AttemptID {
@@ -822,7 +892,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +904,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +917,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lent) GetSite() string {
@@ -878,7 +948,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +960,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +973,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -958,7 +1028,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1040,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1053,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -1062,7 +1132,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1144,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1157,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Start) GetTask() uint64 {
@@ -1170,7 +1240,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1252,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1265,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Register) GetFiles() []*api.File {
@@ -1215,7 +1285,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1227,7 +1297,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1240,7 +1310,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -1269,7 +1339,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1351,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1364,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -1345,7 +1415,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1427,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1440,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -1491,7 +1561,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1573,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1586,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Info) GetUser() string {
@@ -1784,7 +1854,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1866,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1879,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -2047,7 +2117,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2129,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2142,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -2119,7 +2189,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2131,7 +2201,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2144,7 +2214,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -2300,7 +2370,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2382,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2395,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -2373,7 +2443,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2455,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2468,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -2476,7 +2546,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2488,7 +2558,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2501,7 +2571,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reserve) GetUser() string {
@@ -2547,7 +2617,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2559,7 +2629,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2572,7 +2642,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Reservation) GetUser() string {
@@ -2629,7 +2699,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2641,7 +2711,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2654,7 +2724,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -2689,7 +2759,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2771,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2784,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AddPack) GetUser() string {
@@ -2754,7 +2824,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2766,7 +2836,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2779,7 +2849,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -2841,7 +2911,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2923,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2936,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -2895,7 +2965,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2977,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2990,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Keep) GetUser() string {
@@ -2957,7 +3027,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3039,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3052,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -3026,7 +3096,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3038,7 +3108,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3051,7 +3121,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -3096,7 +3166,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3108,7 +3178,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3121,7 +3191,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -3169,7 +3239,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3181,7 +3251,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3194,7 +3264,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -3215,7 +3285,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3297,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3310,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -3271,7 +3341,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3283,7 +3353,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3296,7 +3366,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -3339,7 +3409,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3351,7 +3421,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3364,7 +3434,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -3408,7 +3478,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3420,7 +3490,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3433,7 +3503,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -3476,7 +3546,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3558,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3571,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -3542,7 +3612,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3554,7 +3624,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3567,7 +3637,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -3591,13 +3661,14 @@ type Counters struct {
 	VisitArchives   uint64   `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
 	VisitsClosedAge int64    `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
 	UsageArchives   uint64   `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
+	DroppedCopies   uint64   `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3680,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3693,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -3695,6 +3766,13 @@ func (x *Counters) GetUsageArchives() uint64 {
 	return 0
 }
 
+func (x *Counters) GetDroppedCopies() uint64 {
+	if x != nil {
+		return x.DroppedCopies
+	}
+	return 0
+}
+
 type Keyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -3707,7 +3785,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3719,7 +3797,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3732,7 +3810,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -3776,7 +3854,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3788,7 +3866,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3801,7 +3879,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Refusal) GetUser() string {
@@ -3849,7 +3927,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3861,7 +3939,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3874,7 +3952,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Account) GetName() string {
@@ -3937,7 +4015,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\x94\t\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xd3\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -3960,9 +4038,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12H\n" +
 	"\x0ftrim_tombstones\x18< \x01(\v2\x1d.tess.queue.v1.TrimTombstonesH\x00R\x0etrimTombstones\x12B\n" +
 	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x122\n" +
-	"\arefusal\x18P \x01(\v2\x16.tess.queue.v1.RefusalH\x00R\arefusal\x12/\n" +
+	"\arefusal\x18P \x01(\v2\x16.tess.queue.v1.RefusalH\x00R\arefusal\x12=\n" +
+	"\vdrop_copies\x18\x8c\x01 \x01(\v2\x19.tess.queue.v1.DropCopiesH\x00R\n" +
+	"dropCopies\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
-	"\x04kind\"{\n" +
+	"\x04kind\"<\n" +
+	"\n" +
+	"DropCopies\x12\x14\n" +
+	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"{\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
@@ -4260,7 +4344,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
 	"\bAccounts\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xb7\x02\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xdf\x02\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -4273,7 +4357,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05weeks\x18\a \x03(\rR\x05weeks\x12%\n" +
 	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
 	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
-	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\"a\n" +
+	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\x12&\n" +
+	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\"a\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -4307,141 +4392,143 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
-	(*Batch)(nil),            // 2: tess.queue.v1.Batch
-	(*Op)(nil),               // 3: tess.queue.v1.Op
-	(*Trim)(nil),             // 4: tess.queue.v1.Trim
-	(*Fail)(nil),             // 5: tess.queue.v1.Fail
-	(*Stay)(nil),             // 6: tess.queue.v1.Stay
-	(*Lent)(nil),             // 7: tess.queue.v1.Lent
-	(*Run)(nil),              // 8: tess.queue.v1.Run
-	(*Submit)(nil),           // 9: tess.queue.v1.Submit
-	(*Start)(nil),            // 10: tess.queue.v1.Start
-	(*Register)(nil),         // 11: tess.queue.v1.Register
-	(*Page)(nil),             // 12: tess.queue.v1.Page
-	(*Seal)(nil),             // 13: tess.queue.v1.Seal
-	(*Plan)(nil),             // 14: tess.queue.v1.Plan
-	(*Info)(nil),             // 15: tess.queue.v1.Info
-	(*Progress)(nil),         // 16: tess.queue.v1.Progress
-	(*Cause)(nil),            // 17: tess.queue.v1.Cause
-	(*History)(nil),          // 18: tess.queue.v1.History
-	(*PieceState)(nil),       // 19: tess.queue.v1.PieceState
-	(*Control)(nil),          // 20: tess.queue.v1.Control
-	(*Reserve)(nil),          // 21: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 22: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 23: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 24: tess.queue.v1.AddPack
-	(*Software)(nil),         // 25: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 26: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 27: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 28: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 29: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 30: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 31: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 32: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 33: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 34: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 35: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 36: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 37: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 38: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 39: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 40: tess.queue.v1.Refusal
-	(*Account)(nil),          // 41: tess.queue.v1.Account
-	nil,                      // 42: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 43: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 44: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 45: tess.v1.Report
-	(*api.AttemptID)(nil),    // 46: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 47: tess.v1.Attempt
-	(*api.Resources)(nil),    // 48: tess.v1.Resources
-	(*api.Lineage)(nil),      // 49: tess.v1.Lineage
-	(*api.File)(nil),         // 50: tess.v1.File
-	(*api.Needs)(nil),        // 51: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 52: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 53: tess.v1.Outcome
-	(*api.Omission)(nil),     // 54: tess.v1.Omission
-	(*api.Part)(nil),         // 55: tess.v1.Part
-	(*api.Stored)(nil),       // 56: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 57: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 58: tess.v1.Upload
+	(*DropCopies)(nil),       // 2: tess.queue.v1.DropCopies
+	(*Batch)(nil),            // 3: tess.queue.v1.Batch
+	(*Op)(nil),               // 4: tess.queue.v1.Op
+	(*Trim)(nil),             // 5: tess.queue.v1.Trim
+	(*Fail)(nil),             // 6: tess.queue.v1.Fail
+	(*Stay)(nil),             // 7: tess.queue.v1.Stay
+	(*Lent)(nil),             // 8: tess.queue.v1.Lent
+	(*Run)(nil),              // 9: tess.queue.v1.Run
+	(*Submit)(nil),           // 10: tess.queue.v1.Submit
+	(*Start)(nil),            // 11: tess.queue.v1.Start
+	(*Register)(nil),         // 12: tess.queue.v1.Register
+	(*Page)(nil),             // 13: tess.queue.v1.Page
+	(*Seal)(nil),             // 14: tess.queue.v1.Seal
+	(*Plan)(nil),             // 15: tess.queue.v1.Plan
+	(*Info)(nil),             // 16: tess.queue.v1.Info
+	(*Progress)(nil),         // 17: tess.queue.v1.Progress
+	(*Cause)(nil),            // 18: tess.queue.v1.Cause
+	(*History)(nil),          // 19: tess.queue.v1.History
+	(*PieceState)(nil),       // 20: tess.queue.v1.PieceState
+	(*Control)(nil),          // 21: tess.queue.v1.Control
+	(*Reserve)(nil),          // 22: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 23: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 24: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 25: tess.queue.v1.AddPack
+	(*Software)(nil),         // 26: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 27: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 28: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 29: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 30: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 31: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 32: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 33: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 34: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 35: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 36: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 37: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 38: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 39: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 40: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 41: tess.queue.v1.Refusal
+	(*Account)(nil),          // 42: tess.queue.v1.Account
+	nil,                      // 43: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 44: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 45: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 46: tess.v1.Report
+	(*api.AttemptID)(nil),    // 47: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 48: tess.v1.Attempt
+	(*api.Resources)(nil),    // 49: tess.v1.Resources
+	(*api.Lineage)(nil),      // 50: tess.v1.Lineage
+	(*api.File)(nil),         // 51: tess.v1.File
+	(*api.Needs)(nil),        // 52: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 53: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 54: tess.v1.Outcome
+	(*api.Omission)(nil),     // 55: tess.v1.Omission
+	(*api.Part)(nil),         // 56: tess.v1.Part
+	(*api.Stored)(nil),       // 57: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 58: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 59: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
-	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	9,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	20, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	21, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	27, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	29, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	30, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	32, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	28, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	10, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	24, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	26, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	28, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	11, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	33, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	31, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	35, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	40, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
-	27, // 19: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 20: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	8,  // 21: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	45, // 22: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	46, // 23: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 24: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	7,  // 25: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 26: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	6,  // 27: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	46, // 28: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	46, // 29: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	47, // 30: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	48, // 31: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	15, // 32: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	12, // 33: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	13, // 34: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	49, // 35: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	12, // 36: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	13, // 37: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	15, // 38: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	49, // 39: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	50, // 40: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	51, // 41: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	42, // 42: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	43, // 43: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	52, // 44: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	44, // 45: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	17, // 46: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	53, // 47: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	8,  // 48: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	17, // 49: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	54, // 50: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	19, // 51: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	55, // 52: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	18, // 53: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 54: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	56, // 55: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	23, // 56: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	50, // 57: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	57, // 58: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	58, // 59: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	25, // 60: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	50, // 61: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	34, // 62: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	56, // 63: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	36, // 64: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	56, // 65: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	41, // 66: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	3,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
+	10, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	21, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	22, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	28, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	30, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	31, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	33, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	29, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	3,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
+	11, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	25, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	27, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	29, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	12, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	34, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	32, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	36, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	41, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
+	28, // 20: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	4,  // 21: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	9,  // 22: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	46, // 23: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	47, // 24: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	6,  // 25: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	8,  // 26: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	5,  // 27: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	7,  // 28: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	47, // 29: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	47, // 30: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	48, // 31: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	49, // 32: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	16, // 33: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	13, // 34: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	14, // 35: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	50, // 36: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	13, // 37: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	14, // 38: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	16, // 39: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	50, // 40: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	51, // 41: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	52, // 42: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	43, // 43: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	44, // 44: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	53, // 45: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	45, // 46: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	18, // 47: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	54, // 48: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	9,  // 49: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	18, // 50: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	55, // 51: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	20, // 52: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	56, // 53: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	19, // 54: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 55: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	57, // 56: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	24, // 57: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	51, // 58: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	58, // 59: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	59, // 60: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	26, // 61: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	51, // 62: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	35, // 63: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	57, // 64: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	37, // 65: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	57, // 66: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	42, // 67: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -4469,6 +4556,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_TrimTombstones)(nil),
 		(*Command_ArchiveUsage)(nil),
 		(*Command_Refusal)(nil),
+		(*Command_DropCopies)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -4477,7 +4565,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

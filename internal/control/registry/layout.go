@@ -16,6 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -72,6 +73,9 @@ func (s *State) setLayout(given *api.Layout) error {
 	}
 	if policy := layout.Settings.Policy; policy != "" && !slices.Contains(schedule.Policies(), policy) {
 		return fmt.Errorf("there is no policy %q; choose one of %s", policy, strings.Join(schedule.Policies(), ", "))
+	}
+	if copies := layout.Settings.Copies; copies != 0 && (copies < placement.Least || copies > placement.Most) {
+		return fmt.Errorf("the stores can keep %d to %d copies, not %d", placement.Least, placement.Most, copies)
 	}
 	for _, site := range layout.Sites {
 		if d.Region(site.Region) == nil {

@@ -22,6 +22,7 @@ const (
 	maxLeftOut      = 10_000
 	maxLeftOutBytes = 2 << 20
 	maxCodeBytes    = 512 << 10
+	maxEqualInputs  = 10
 )
 
 // lineageReader gathers the lineage of some tasks, with each task in it once.
@@ -32,6 +33,7 @@ type lineageReader struct {
 	left       map[string]bool
 	bytes      int    // of what is left out
 	unfinished uint64 // a task whose failed jobs are yet to be retried, and not left out
+	brief      bool   // do not compare the tasks' own inputs, which reads all their jobs
 }
 
 func newLineageReader(r pebble.Reader) *lineageReader {
@@ -103,6 +105,13 @@ func (l *lineageReader) read(task uint64) error {
 	}
 	if err := l.readEarlier(chain); err != nil {
 		return err
+	}
+	if !l.brief {
+		equal, err := findEqualInputs(l.r, chain)
+		if err != nil {
+			return err
+		}
+		l.noteEqual(equal)
 	}
 	if original := chain[0].Info.GetRetryOf(); original != 0 {
 		l.leaveOut(&api.Omission{Task: task, Reason: fmt.Sprintf("it is a retry, and has only some jobs of task %d", original)})
@@ -188,6 +197,9 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 		for _, o := range inherited.GetLeftOut() {
 			l.leaveOut(o)
 		}
+		for _, equal := range inherited.GetEqualInputs() {
+			l.noteEqual(equal)
+		}
 	}
 	if logged {
 		return nil
@@ -198,6 +210,13 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 		}
 	}
 	return nil
+}
+
+func (l *lineageReader) noteEqual(equal *api.EqualInputs) {
+	noted := l.lineage.GetEqualInputs()
+	if equal != nil && len(noted) < maxEqualInputs && !slices.ContainsFunc(noted, func(e *api.EqualInputs) bool { return e.GetTask() == equal.GetTask() }) {
+		l.lineage.EqualInputs = append(noted, equal)
+	}
 }
 
 func (l *lineageReader) leaveOut(o *api.Omission) {

@@ -99,6 +99,7 @@ func (svc *Service) Mount(handle func(pattern string, h http.Handler, roles ...a
 	_, keepers := api.NewCustodyHandler(custody{svc, svc.Datasets}, options)
 	handle(api.CustodySetHashProcedure, keepers, api.Role_ROLE_ORIGIN)
 	handle(api.CustodyTombstonesProcedure, keepers, api.Role_ROLE_STORE)
+	handle(api.CustodyDropCopiesProcedure, keepers, api.Role_ROLE_STORE)
 	handle(api.CustodyEndedProcedure, keepers, api.Role_ROLE_STORE, api.Role_ROLE_CACHE)
 }
 

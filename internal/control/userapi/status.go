@@ -95,7 +95,11 @@ func withRetries(s *api.TaskStatus) []uint64 { return append([]uint64{s.GetTask(
 
 // Show implements api.TasksHandler.
 func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowResponse, error) {
-	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.ShowResponse, error) {
+	read := frontend.Read[*api.ShowResponse]
+	if req.GetCompareInputs() {
+		read = frontend.Browse[*api.ShowResponse]
+	}
+	return read(ctx, svc.front, func(r pebble.Reader) (*api.ShowResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -121,6 +125,7 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 			resp.BundleCapability, resp.Stores = svc.front.GrantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
 		lineage := newLineageReader(r)
+		lineage.brief = !req.GetCompareInputs()
 		if status.GetState() != queue.Done {
 			lineage.unfinished = req.GetTask()
 		}

@@ -42,6 +42,11 @@ func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir st
 			o.Inputs, o.Reason = nil, "left out, for a reason that only those who may see that task are told"
 		}
 	}
+	for _, equal := range lineage.GetEqualInputs() {
+		if !sees(equal.GetTask()) {
+			equal.Dataset, equal.Path, equal.SameAs = "", "", ""
+		}
+	}
 	return lineage
 }
 

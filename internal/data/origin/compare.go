@@ -10,6 +10,7 @@ import (
 	"hash/adler32"
 	"io"
 	"maps"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -57,7 +58,7 @@ func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashRespo
 		} else if p.err != nil {
 			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
 			unproven := errors.Is(p.err, archive.ErrUnproven)
-			return &api.HashResponse{Failed: !noGoodCopy(p.err) && !unproven, Unproven: unproven}, nil
+			return &api.HashResponse{Failed: !noGoodCopy(p.err) && !unproven, Unproven: unproven, NoFolder: errors.As(p.err, new(archive.NoFolder))}, nil
 		}
 		return &api.HashResponse{Hash: p.tree.Hash[:]}, nil
 	case <-ctx.Done():
@@ -100,9 +101,14 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 		return nil, err
 	}
 	listed, err := t.look(ctx, name)
-	if errors.Is(err, archive.ErrUnproven) && archive.Gone(ctx, t.archive, name) {
-		return nil, archive.ErrMissing
-	} else if err != nil {
+	if errors.Is(err, archive.ErrUnproven) { // a server without listings can show only to a read that a file is missing
+		if data, _, readErr := t.archive.Read(ctx, name, 0, 0); errors.Is(readErr, archive.ErrMissing) {
+			err = readErr
+		} else if readErr == nil {
+			_ = data.Close()
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
 	t.settle(p, listed)
@@ -249,11 +255,11 @@ func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, beg
 		}
 		awaited := slices.DeleteFunc(resp.GetAwaited(), func(origin string) bool { return !strict || hashes["origin "+origin] != nil })
 		if away := slices.DeleteFunc(slices.Clone(awaited), func(origin string) bool { return resp.GetAnswers()[origin].GetPending() }); len(away) > 0 {
-			advice := "bring that origin back, or drain it"
-			if resp.GetAnswers()[away[0]].GetUnproven() {
-				advice = "mount its disk, or remove the folder there if it was emptied on purpose"
+			advice := "Bring that origin back, or drain it"
+			if answer := resp.GetAnswers()[away[0]]; answer.GetUnproven() || answer.GetNoFolder() {
+				advice = content.ForgetAdvice(away[0], path.Dir(file.GetPath()))
 			}
-			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared (%s)",
+			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared. %s",
 				file.GetPath(), strings.Join(away, " and "), advice))
 		}
 		begun()

@@ -90,6 +90,8 @@ func (s *server) listPath(ctx context.Context, typed string, req *api.ListReques
 			page.Missing = append(page.Missing, typed)
 			if unproven {
 				page.Unproven = append(page.Unproven, &api.Unproven{Path: typed, Cause: err.Error()})
+			} else if lacks, ok := errors.AsType[archive.NoFolder](err); ok {
+				proto.Merge(page, &api.ListResponse{NoFolder: map[string]string{typed: lacks.Folder}})
 			}
 		})
 	case errors.Is(err, archive.ErrMissing):

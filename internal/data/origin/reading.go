@@ -8,6 +8,7 @@ import (
 	"hash/adler32"
 	"hash/crc32"
 	"io"
+	"path"
 	"time"
 
 	"example.org/tess/api"
@@ -20,13 +21,13 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 	began, answered := time.Now(), t.trouble.asking()
 	data, size, err := t.archive.Read(ctx, file.GetPath(), offset, length)
 	answered(ctx.Err() == nil)
-	switch {
+	switch err = t.weighAbsence(file, err); {
 	case errors.Is(err, archive.ErrMissing), errors.Is(err, archive.ErrInvalid):
 		return nil, fmt.Errorf("origin %s: %w: %w", t.node.Name, err, content.ErrUnavailable)
 	case err != nil && ctx.Err() != nil:
 		return nil, err
-	case errors.Is(err, archive.ErrUnproven) && !t.vouched(file): // one user's list may be what is wrong
-		return nil, t.trouble.mention(fmt.Errorf("cannot find a file of a user's list: %w", err))
+	case errors.Is(err, errOnlyListed):
+		return nil, t.trouble.mention(err)
 	case err != nil:
 		return nil, t.trouble.note(fmt.Errorf("cannot read the archive: %w", err))
 	case size != file.GetSize():
@@ -44,6 +45,28 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 	}
 	t.preparing.answered(time.Since(began))
 	return readCloser{io.MultiReader(bytes.NewReader(first), data), data}, nil
+}
+
+// errOnlyListed is no fault of the archive's: one user's list may be what is wrong.
+var errOnlyListed = errors.New("cannot find a file of a user's list")
+
+// weighAbsence adds what the catalogue knows to what the archive says of a file. A folder that has had it exists until an admin says otherwise.
+func (t *trees) weighAbsence(file *api.File, err error) error {
+	lacks, noFolder := errors.AsType[archive.NoFolder](err)
+	if !noFolder && !errors.Is(err, archive.ErrUnproven) {
+		return err
+	}
+	switch known := t.vouch(file); {
+	case known.GetGone():
+		return fmt.Errorf("%q is %w", file.GetPath(), archive.ErrMissing)
+	case noFolder && known.GetSeen():
+		return fmt.Errorf("%q %w: the folder %q has had it, and is not there. %s", file.GetPath(), archive.ErrUnproven, lacks.Folder, content.ForgetAdvice(t.node.Name, lacks.Folder))
+	case noFolder:
+		return err
+	case !known.GetVouched():
+		return fmt.Errorf("%w: %w", errOnlyListed, err)
+	}
+	return fmt.Errorf("%w %s", err, content.ForgetAdvice(t.node.Name, path.Dir(file.GetPath())))
 }
 
 // readWhole passes a whole file to use.

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/diskturns"
 )
 
 const (
@@ -26,6 +28,7 @@ const (
 type spool struct {
 	dir      string
 	capacity int64
+	reads    diskturns.Turns // of the origin's own disk, which has the trees too
 
 	mu     sync.Mutex
 	used   int64
@@ -54,7 +57,7 @@ func openSpool(dir string, capacity int64) (*spool, error) {
 		}
 		capacity = min(int64(disk.Bavail)*disk.Bsize/4, largestDefaultSpool)
 	}
-	return &spool{dir: dir, capacity: capacity, copies: map[string]*list.Element{}}, nil
+	return &spool{dir: dir, capacity: capacity, reads: diskturns.New(), copies: map[string]*list.Element{}}, nil
 }
 
 // create returns nil if there is no room.
@@ -140,12 +143,13 @@ func (s *spool) open(key string, offset, length int64) io.ReadCloser {
 	c.used, c.unsent = time.Now(), c.unsent-length
 	s.order.MoveToBack(e)
 	s.mu.Unlock()
+	defer s.reads.Hold()()
 	f, err := os.Open(c.file.Name())
 	if err != nil {
 		s.drop(key)
 		return nil
 	}
-	return readCloser{io.NewSectionReader(f, offset, length), f}
+	return readCloser{io.NewSectionReader(s.reads.ReaderAt(f), offset, length), f}
 }
 
 func (s *spool) drop(key string) {

@@ -78,6 +78,7 @@ func (t *trees) pathOf(key string) string {
 
 // openStored also finds a tree that is stored under the digest of its whole entry, and moves it.
 func (t *trees) openStored(file *api.File) (*os.File, error) {
+	defer t.spool.reads.Hold()()
 	path := t.path(file)
 	f, err := os.Open(path)
 	if err != nil && file.GetRestore() == 0 && os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(t.pathOf(string(file.Digest())), path) == nil {
@@ -102,7 +103,7 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 			}
 		}
 		if f, err := t.openStored(file); err == nil {
-			tree, err := content.OpenTree(f)
+			tree, err := content.OpenTree(t.spool.reads.ReaderAt(f))
 			// With no hash in the entry, nothing would notice a damaged one here but the proofs.
 			if hash := content.HashFrom(file.GetHash()); err == nil && tree.Size == file.GetSize() && (hash.IsZero() || hash == tree.Hash) {
 				return tree, f, nil
@@ -187,12 +188,17 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 }
 
 // vouched reports whether a replica that is not as an entry says is the archive's fault, and not that of one user's list.
-// If the matchmakers do not tell, it may be.
-func (t *trees) vouched(file *api.File) bool {
+func (t *trees) vouched(file *api.File) bool { return t.vouch(file).GetVouched() }
+
+// vouch asks what the catalogue knows of an entry. If the matchmakers do not tell, the archive may have had it.
+func (t *trees) vouch(file *api.File) *api.VouchResponse {
 	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
 	defer cancel()
 	resp, err := t.copies.Vouch(ctx, &api.VouchRequest{File: file.GetId()})
-	return err != nil || resp.GetVouched()
+	if err != nil {
+		return &api.VouchResponse{Vouched: true, Seen: true}
+	}
+	return resp
 }
 
 func (t *trees) keptAdler32(file *api.File) (*uint32, error) {

@@ -23,8 +23,9 @@ type backlog struct {
 type lack int
 
 const (
-	nothingYet lack = iota // it is being uploaded
-	unknown                // its copies have yet to be counted
+	nothingYet  lack = iota // it is being uploaded
+	unknown                 // its copies have yet to be counted
+	furtherCopy             // beyond the second, where the grid keeps more
 	secondSite
 	secondCopy
 	lacks

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -31,24 +31,14 @@ func (s *server) opener(id packs.ID, wrap func(io.Reader) io.Reader) opener {
 	}
 }
 
-// partners lists the other stores for an object's second copy: those at other sites first, draining ones last.
-func (s *server) partners(key string) []*api.Node {
-	others := slices.DeleteFunc(storeclient.Order(s.Directory(), key), func(n *api.Node) bool { return n.GetName() == s.Name })
-	rank := func(n *api.Node) int {
-		switch {
-		case n.GetDraining():
-			return 2
-		case s.sameSite(n):
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(others, func(a, b *api.Node) int { return rank(a) - rank(b) })
-	return others
+// self is this store as placement sees it.
+func (s *server) self() *api.Node {
+	return &api.Node{Name: s.Name, Site: s.Site, Draining: s.draining()}
 }
 
-// sameSite takes stores with no stated site to be apart.
-func (s *server) sameSite(n *api.Node) bool { return s.Site != "" && n.GetSite() == s.Site }
+func (s *server) partners(key string) []*api.Node {
+	return placement.Partners(s.Directory(), s.self(), key)
+}
 
 // secondCopy returns another store's receipt.
 func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (string, error) {
@@ -74,14 +64,19 @@ func (s *server) send(ctx context.Context, peer *api.Node, id packs.ID, mode pac
 		return "", err
 	}
 	path := copyPath + storeclient.Query(id.Key, id.Hash)
-	if mode == packs.Beside {
+	if mode != packs.Once {
 		path += "&repair=1"
+	}
+	if mode == packs.Sparing {
+		path += "&sparing=1"
 	}
 	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
 		Token: s.Token(auth.Store), Body: body, Size: size}, s.patience())
 	switch liveness.Status(err) {
 	case http.StatusInsufficientStorage:
-		s.peers.Avoid(peer.GetAddress(), 4*s.patience())
+		if mode != packs.Sparing { // or else it may well have room for uploads
+			s.peers.Avoid(peer.GetAddress(), 4*s.patience())
+		}
 	case http.StatusUnprocessableEntity:
 		err = s.verifyAfter(id, err)
 	}
@@ -102,14 +97,16 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	}
 	defer s.recheck(id, s.surveys.Load())
 	mode, holdings := packs.Once, s.holdings()
-	if r.URL.Query().Has("repair") {
+	if query := r.URL.Query(); query.Has("sparing") {
+		mode = packs.Sparing
+	} else if query.Has("repair") {
 		mode = packs.Beside
 	}
 	if err := s.keep(id, m, body, mode); err != nil {
 		return nil, err
 	}
 	// The disk may have spoiled an earlier copy, and a store may be about to leave on the strength of this one.
-	if mode == packs.Beside {
+	if mode != packs.Once {
 		if err := s.disk.Check(id, beat.Watch); err != nil {
 			return nil, refuse(http.StatusServiceUnavailable, "cannot read the copy back: %v", err)
 		}

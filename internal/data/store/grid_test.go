@@ -35,6 +35,8 @@ type grid struct {
 
 	connections *http.Client
 
+	decide atomic.Pointer[func(store string) error]
+
 	mu         sync.Mutex
 	tombstones []string
 }

@@ -52,6 +52,12 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		}
 	}
 	for i, id := range ids {
+		if r.URL.Query().Has("verify") {
+			answer.Whole = append(answer.Whole, s.vouchesFor(id, func(data io.Reader) io.Reader { return beat.Watch(until(r.Context())(data)) }))
+		}
+		if s.leaving.has(id) {
+			continue
+		}
 		var err error
 		if answer.Has[i], err = s.has(id); err != nil {
 			return nil, err
@@ -77,7 +83,7 @@ func (s *server) standing() *storeclient.Standing {
 	if v := s.surveyed.Load(); v != nil && v.equal(s.view.Load()) && d != nil && d.losses == s.disk.Losses() && s.backlog.counts()[unknown] == 0 {
 		missed := slices.Concat(d.lost, d.single)
 		standing.Lost, standing.Missed = len(d.lost), missed[:min(len(missed), storeclient.HoldsBatch)]
-		standing.Surveyed = storeclient.Generations{}
+		standing.Surveyed, standing.Copies = storeclient.Generations{}, v.policy.Copies
 		if v.draining {
 			standing.Draining = []string{s.Name}
 		}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -39,8 +38,9 @@ func (s *server) arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, 
 }
 
 func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode packs.Mode) error {
+	s.leaving.cancel(id)
 	err := s.disk.Put(id.Key, m, files, mode)
-	if errors.Is(err, packs.ErrFull) {
+	if errors.Is(err, packs.ErrFull) && mode != packs.Sparing {
 		s.refused.Store(&refusal{m.Size, time.Now()})
 	} else if err == nil {
 		s.refused.Store(nil)
@@ -74,7 +74,7 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	if receipt == "" || s.surveys.Load() != surveys && !s.stillHeld(r.Context(), id, receipt) {
 		return s.finish(r, beat)
 	}
-	return s.stored(id, m, holdings, receipt)
+	return s.stored(beat.Follow(r.Context()), id, m, holdings, receipt)
 }
 
 // stillHeld reports whether the store that gave a receipt has the object now.
@@ -164,7 +164,7 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 		s.backlog.add(entry{id: id, lack: secondCopy})
 		return nil, err
 	}
-	return s.stored(id, m, holdings, receipt)
+	return s.stored(beat.Follow(r.Context()), id, m, holdings, receipt)
 }
 
 func (s *server) manifest(id packs.ID) (*parcel.Manifest, error) {
@@ -201,12 +201,9 @@ func (s *server) receipt(id packs.ID, m *parcel.Manifest, holdings string) strin
 }
 
 // stored answers an upload that this store has synced.
-func (s *server) stored(id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
-	// The store of first choice, at another site, may have been passed over.
+func (s *server) stored(ctx context.Context, id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
 	other, _ := auth.Peek(otherReceipt) // send has read it
-	if s.sameSite(s.Directory().Node(other.GetName())) && slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return !s.sameSite(n) && !n.GetDraining() }) {
-		s.backlog.add(entry{id: id, lack: secondSite})
-	}
+	s.completeCopies(ctx, id, []*api.Node{s.self(), s.Directory().Node(other.GetName())})
 	stored := describe(id, m)
 	stored.Receipts = []string{s.receipt(id, m, holdings), otherReceipt}
 	return proto.Marshal(stored)

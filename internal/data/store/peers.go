@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 )
 
 // A store that has been away for less than this many leases is taken to be restarting, and its objects are not copied again.
@@ -16,11 +17,12 @@ const graceLeases = 2
 type view struct {
 	peers    map[string]peerView
 	draining bool
+	policy   placement.Policy
 	returns  int // times that a store has come back after its grace, so that no view from before equals one from after
 
-	up       []*api.Node
-	statuses map[string]*api.NodeStatus
-	inGrace  bool // some store is away, and not yet overdue
+	others, up []*api.Node
+	statuses   map[string]*api.NodeStatus
+	inGrace    bool // some store is away, and not yet overdue
 }
 
 type peerView struct {
@@ -29,7 +31,7 @@ type peerView struct {
 }
 
 func (v *view) equal(other *view) bool {
-	return other != nil && v.draining == other.draining && v.returns == other.returns && maps.Equal(v.peers, other.peers)
+	return other != nil && v.draining == other.draining && v.policy == other.policy && v.returns == other.returns && maps.Equal(v.peers, other.peers)
 }
 
 // outdated reports whether a store has joined since v was taken. It may hold copies that v would have made again.
@@ -61,7 +63,7 @@ func (s *server) watchPeers(ctx context.Context) error {
 	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
 	return s.every(ctx, func() bool {
 		others := s.partners("")
-		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, draining: s.draining()}
+		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, draining: s.draining(), policy: placement.Of(s.Directory()), others: others}
 		answers := s.ask(ctx, others, nil)
 		for _, peer := range others {
 			name := peer.GetName()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
@@ -66,12 +66,8 @@ func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Obj
 	r := repair{s, v, newCopies(), true}
 	var batches errgroup.Group
 	for batch := range slices.Chunk(objects, surveyBatch) {
-		ids := make([]packs.ID, len(batch))
-		for i, o := range batch {
-			ids[i] = o.ID
-		}
 		batches.Go(func() error {
-			return r.batch(ctx, ids, func(_ int, left *entry) {
+			return r.batch(ctx, idsOf(batch), func(_ int, left *entry) {
 				if left != nil {
 					s.backlog.add(*left)
 				}
@@ -79,6 +75,14 @@ func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Obj
 		})
 	}
 	return errors.Join(batches.Wait(), r.copies.Wait())
+}
+
+func idsOf(objects []packs.Object) []packs.ID {
+	ids := make([]packs.ID, len(objects))
+	for i, o := range objects {
+		ids[i] = o.ID
+	}
+	return ids
 }
 
 // repairBacklog runs beside the survey, which may take hours when a whole disk is to be copied.
@@ -135,72 +139,86 @@ func newCopies() *errgroup.Group {
 	return copies
 }
 
-// batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
-func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
-	r.asked.Add(float64(len(ids) * len(r.view.up)))
-	if r.outdated(r.view) {
-		return errPeerChanged
+// A holding is what a count has found of one object that is here.
+type holding struct {
+	staying    []*api.Node // the stores that have it and stay, this one included
+	onDraining bool        // another that is draining has it
+	uploading  bool
+}
+
+// count asks the stores that are up about some objects. It fails if one is no longer as the view has it.
+func (s *server) count(ctx context.Context, v *view, ids []packs.ID) ([]holding, error) {
+	s.asked.Add(float64(len(ids) * len(v.up)))
+	if s.outdated(v) {
+		return nil, errPeerChanged
 	}
-	uploading := r.uploading.among(ids)
-	answers := r.ask(ctx, r.view.up, ids)
-	for _, peer := range r.view.up {
-		if answers[peer.GetName()].Generation != r.view.peers[peer.GetName()].generation {
-			return errPeerChanged
+	uploading := s.uploading.among(ids)
+	answers := s.ask(ctx, v.up, ids)
+	for _, peer := range v.up {
+		if answers[peer.GetName()].Generation != v.peers[peer.GetName()].generation {
+			return nil, errPeerChanged
 		}
 		uploading = append(uploading, answers[peer.GetName()].Uploading...)
 	}
-	for i, id := range ids {
-		leaving := func(peer *api.Node) bool { return peer.GetDraining() && answers[peer.GetName()].Has[i] }
-		if r.verifies && !r.view.draining && slices.ContainsFunc(r.view.up, leaving) {
-			if err := r.verify(ctx, id); err != nil { // watchDamage sees to one that is bad
+	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Site: s.Site}
+	for i := range found {
+		h := &found[i]
+		if h.uploading = slices.Contains(uploading, i); !v.draining {
+			h.staying = []*api.Node{self}
+		}
+		for _, peer := range v.up {
+			if has := answers[peer.GetName()].Has[i]; has && peer.GetDraining() {
+				h.onDraining = true
+			} else if has {
+				h.staying = append(h.staying, peer)
+			}
+		}
+	}
+	return found, nil
+}
+
+// batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
+func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
+	found, err := r.count(ctx, r.view, ids)
+	if err != nil {
+		return err
+	}
+	for i, h := range found {
+		if r.verifies && !r.view.draining && h.onDraining {
+			if err := r.verify(ctx, ids[i]); err != nil { // watchDamage sees to one that is bad
 				return err
 			}
 		}
 	}
-	for i, id := range ids {
-		if slices.Contains(uploading, i) {
+	for i, h := range found {
+		switch id := ids[i]; {
+		case h.uploading:
 			done(i, &entry{id: id, due: time.Now().Add(retryAfter)})
-			continue
+		case r.wants(h.staying, r.view.up):
+			r.copies.Go(func() error {
+				done(i, r.mend(ctx, id, h.staying))
+				return nil
+			})
+		default:
+			done(i, r.left(id, h.staying, nil))
 		}
-		var sites []string // of the copies that are staying
-		if !r.view.draining {
-			sites = append(sites, r.Site)
-		}
-		var lacking []*api.Node
-		for _, peer := range r.view.up {
-			if peer.GetDraining() {
-				continue
-			} else if answers[peer.GetName()].Has[i] {
-				sites = append(sites, peer.GetSite())
-			} else {
-				lacking = append(lacking, peer)
-			}
-		}
-		if !slices.ContainsFunc(lacking, func(peer *api.Node) bool { return adds(sites, peer) }) {
-			done(i, r.left(id, sites, nil))
-			continue
-		}
-		r.copies.Go(func() error {
-			done(i, r.mend(ctx, id, sites, lacking))
-			return nil
-		})
 	}
 	return nil
 }
 
-// adds reports whether a copy on peer would be the second, or the first at a second site.
-func adds(sites []string, peer *api.Node) bool {
-	return len(sites) < 2 || !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] || site == peer.GetSite() })
+// wants reports whether one of some stores could add to an object's copies.
+func (r repair) wants(holders, stores []*api.Node) bool {
+	return slices.ContainsFunc(stores, func(n *api.Node) bool { return r.view.policy.Adds(holders, n) })
 }
 
-// mend copies an object until it is on two stores that are staying, at two sites if that can be.
-func (r repair) mend(ctx context.Context, id packs.ID, sites []string, lacking []*api.Node) *entry {
+// mend copies an object until its holders are as many, and as far apart, as the policy wants and the stores that are up allow.
+func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
 	for _, peer := range r.partners(id.Key) {
-		if !slices.ContainsFunc(lacking, func(n *api.Node) bool { return n.GetName() == peer.GetName() }) || !adds(sites, peer) {
+		if !placement.Among(r.view.up, peer) || !r.view.policy.Adds(holders, peer) {
 			continue
 		}
-		_, err := r.send(ctx, peer, id, packs.Beside, r.opener(id, unpaced))
+		err := r.copyTo(ctx, peer, id, len(holders))
 		if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
 			return nil // deleted or dropped meanwhile
 		}
@@ -209,27 +227,72 @@ func (r repair) mend(ctx context.Context, id packs.ID, sites []string, lacking [
 			continue
 		}
 		r.repairs.Inc()
-		sites = append(sites, peer.GetSite())
+		holders = append(holders, peer)
 	}
 	if failure != nil && ctx.Err() == nil {
 		r.repairWarnings.Do(func() { r.Log.Warn("repair is incomplete, and will be tried again", "error", failure) })
 	}
-	return r.left(id, sites, failure)
+	return r.left(id, holders, failure)
+}
+
+// copyTo uses another store's reserve only for a last copy that no store which is away or draining can add to.
+func (r repair) copyTo(ctx context.Context, peer *api.Node, id packs.ID, copies int) error {
+	if copies < placement.Least && !r.view.draining && len(placement.Staying(r.view.up)) == len(r.view.others) {
+		_, err := r.send(ctx, peer, id, packs.Beside, r.opener(id, unpaced))
+		return err
+	}
+	o, err := r.disk.Find(id)
+	if status := r.view.statuses[peer.GetName()]; err == nil && status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
+		err = refuse(http.StatusInsufficientStorage, "it has only its reserve left")
+	} else if err == nil {
+		_, err = r.send(ctx, peer, id, packs.Sparing, r.opener(id, unpaced))
+	}
+	if liveness.Status(err) == http.StatusInsufficientStorage {
+		r.sparedAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 // left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
-func (r repair) left(id packs.ID, sites []string, failure error) *entry {
-	oneSite := !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] })
-	e := &entry{id: id, lack: secondCopy, due: time.Now().Add(retryAfter)}
-	if len(sites) < 2 {
-		return e
-	}
-	elsewhere := func(peer peerView) bool { return !peer.draining && peer.site != sites[0] }
-	if !oneSite || failure == nil && !r.view.inGrace || !slices.ContainsFunc(slices.Collect(maps.Values(r.view.peers)), elsewhere) {
+func (r repair) left(id packs.ID, holders []*api.Node, failure error) *entry {
+	r.noteSurplus(id, holders)
+	e := &entry{id: id, lack: lackOf(holders), due: time.Now().Add(retryAfter)}
+	if e.lack != secondCopy && (failure == nil && !r.view.inGrace || !r.wants(holders, r.view.others)) {
 		return nil
 	}
-	e.lack = secondSite
+	if e.lack == secondSite && len(holders) < r.view.policy.Copies {
+		e.lack = furtherCopy // the stores may all be at one site
+	}
 	return e
+}
+
+// lackOf says what some holders lack, if they lack anything.
+func lackOf(holders []*api.Node) lack {
+	switch {
+	case len(holders) < placement.Least:
+		return secondCopy
+	case !placement.Apart(holders):
+		return secondSite
+	}
+	return furtherCopy
+}
+
+// completeCopies follows an upload that two stores have synced. Where the grid keeps more, it makes them before the upload is answered,
+// so that each committed output either has its copies or is known to lack some. A second site, if that was passed over, is left to the backlog.
+func (s *server) completeCopies(ctx context.Context, id packs.ID, holders []*api.Node) {
+	policy, v := placement.Of(s.Directory()), s.view.Load()
+	switch {
+	case policy.Copies == placement.Least:
+		if slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return policy.Adds(holders, n) }) {
+			s.backlog.add(entry{id: id, lack: secondSite})
+		}
+	case v == nil || v.policy != policy:
+		s.backlog.add(entry{id: id, lack: unknown})
+	default:
+		if left := (repair{server: s, view: v}).mend(ctx, id, placement.Staying(holders)); left != nil {
+			s.backlog.add(*left)
+		}
+	}
 }
 
 // recheck adds to the backlog an object that a survey may have passed over while it arrived:

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -34,7 +35,7 @@ func TestACopyThatIsLostBeforeItsUploadEndsIsMadeAgain(t *testing.T) {
 	defer release()
 	const object = "task/1/1/1/"
 	first, second := g.stores[0], g.stores[1]
-	if storeclient.Order(g.Directory(), object)[0].GetName() != first.Name {
+	if placement.Order(g.Directory(), object)[0].GetName() != first.Name {
 		first, second = second, first
 	}
 	witness := g.putMany(2, 1)

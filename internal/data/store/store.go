@@ -1,9 +1,9 @@
 // Package store is the server that keeps outputs, logs and bundles as write-once objects.
 //
 // A store syncs an upload, has another store sync it too, and returns both
-// receipts. It deletes only what a logged tombstone covers. Stores keep no
+// receipts. It deletes only what a logged tombstone covers, or a surplus copy on a logged decision. Stores keep no
 // record of who holds what: when one starts or stays away, each asks the others about all its
-// objects and sends what has no second copy. Otherwise only what is known to lack a copy is looked at.
+// objects and sends what lacks a copy. Otherwise only what is known to lack a copy is looked at.
 package store
 
 import (
@@ -26,6 +26,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/data/stripe"
@@ -61,18 +62,23 @@ type server struct {
 	backlog   backlog
 	uploading uploading
 	partials  partials
+	leaving   leaving
 	damage    atomic.Pointer[damage]
 	audited   atomic.Pointer[storeclient.Generations] // kept for the matchmakers
 	revivals  atomic.Uint64                           // batches of tombstones in which a restore lifted some
 	caughtUp  atomic.Bool                             // it has had every tombstone up to some time since it started
 	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
+	surplusSeen atomic.Bool // since the last pass of shedSurplus began
+	sheddings   atomic.Uint64
+	sparedAt    atomic.Pointer[time.Time] // when a repair was last put off for another store's reserve
+
 	probes, readings *rounds
 	tickets          tickets
 
 	repairWarnings rate.Sometimes
 
-	uploads, uploadedBytes, repairs, asked, scrubbedBytes prometheus.Counter
+	uploads, uploadedBytes, repairs, asked, scrubbedBytes, shedCopies prometheus.Counter
 }
 
 type refusal struct {
@@ -116,7 +122,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run)
 }
 
 func (s *server) open(ctx context.Context) (err error) {
@@ -143,7 +149,9 @@ func (s *server) generation() string {
 }
 
 // holdings changes whenever the store may have lost a copy.
-func (s *server) holdings() string { return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()) }
+func (s *server) holdings() string {
+	return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()+s.sheddings.Load())
+}
 
 func (s *server) status() *api.NodeStatus {
 	if err := s.sick(); err != nil { // before the disk is measured, which may hang too
@@ -158,6 +166,12 @@ func (s *server) status() *api.NodeStatus {
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}
+	if n := lacking[furtherCopy]; n > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs that have fewer than %d copies", n, placement.Of(s.Directory()).Copies))
+	}
+	if at := s.sparedAt.Load(); at != nil && time.Since(*at) < 2*s.Directory().Lease() && lacking[secondCopy]+lacking[secondSite]+lacking[furtherCopy] > 0 {
+		status.Problems = append(status.Problems, "its repair waits, since the other stores keep the rest of their room for new outputs: add a store, or free space")
+	}
 	if d := s.damage.Load(); d != nil {
 		status.SingleCopies += uint64(len(d.single))
 		if len(d.lost) > 0 {
@@ -168,7 +182,7 @@ func (s *server) status() *api.NodeStatus {
 		status.SingleCopies = uint64(usage.Objects)
 	}
 	// One huge upload that does not fit must not stop the grid while ordinary ones do.
-	nearlyFull := !underNearlyFull(usage.Bytes, usage.Free, 0)
+	nearlyFull := usage.BelowReserve() < 0
 	r := s.refused.Load()
 	waiting := r != nil && usage.Free < r.size && time.Since(r.at) < 10*s.patience() // a pilot keeps trying
 	status.Full = usage.Free == 0 || nearlyFull && waiting
@@ -183,6 +197,7 @@ func (s *server) addMetrics() {
 	s.uploads = counter("uploads", "Objects received, from clients and other stores.")
 	s.uploadedBytes = counter("uploaded_bytes", "Bytes of objects received.")
 	s.repairs = counter("repairs", "Copies sent to restore redundancy.")
+	s.shedCopies = counter("surplus_copies_dropped", "Copies deleted since other stores have enough.")
 	s.asked = counter("repair_questions", "Times that another store was asked about an object.")
 	s.scrubbedBytes = counter("scrubbed_bytes", "Bytes verified in the background.")
 	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "tess_store_losses_total", Help: "Bad copies dropped and indexes rebuilt."},
@@ -195,7 +210,7 @@ func (s *server) addMetrics() {
 	gauge("single_copies", "Objects with no known second copy.", func() float64 { return float64(s.status().SingleCopies) })
 }
 
-// followTombstones is the only way in which a good object leaves the store.
+// followTombstones is the only way in which a good object leaves the grid.
 func (s *server) followTombstones(ctx context.Context) error {
 	custody := api.NewCustodyClient(s.Control, dial.MatchmakerURL)
 	for failures := 0; ctx.Err() == nil; {

@@ -11,14 +11,13 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -78,14 +77,6 @@ func Fixed(stores []*api.Node) func() *api.Directory {
 	return func() *api.Directory { return d }
 }
 
-// Order returns the stores in the order in which they are tried for an object, draining ones last.
-func Order(d *api.Directory, object string) []*api.Node {
-	stores := content.Rendezvous(content.Key(object), d.Servers(api.Role_ROLE_STORE, ""),
-		func(n *api.Node) (string, int64) { return n.GetName(), 1 })
-	draining := slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return !n.GetDraining() })
-	return append(slices.DeleteFunc(stores, (*api.Node).GetDraining), draining...)
-}
-
 // Put stores the parcel as the named object, and returns once two stores have synced it.
 // It may be repeated. It fails with parcel.ErrSource if the files changed since parcel.New.
 func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
@@ -135,7 +126,7 @@ func (c *Client) try(ctx context.Context, object string, do func(*try) error) er
 	for round := 0; ; round++ {
 		d := c.directory()
 		patience := liveness.Patience(d.Lease())
-		stores := c.calls.Prefer(Order(d, object), patience)
+		stores := c.calls.Prefer(placement.Order(d, object), patience)
 		var failures []error
 		var refused, missing int
 		for _, s := range stores {

@@ -47,6 +47,8 @@ type Holding struct {
 	Has        []bool `json:"has"` // true too for an object that it knows is deleted
 	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.
 	Uploading []int `json:"uploading,omitempty"`
+	// Whole says, for Verify, which of them it has just read through and means to keep.
+	Whole []bool `json:"whole,omitempty"`
 	// Others is the Has of those stores that it was to ask, and that answered it.
 	Others map[string][]bool `json:"others,omitempty"`
 	// Standing answers an empty list.
@@ -68,6 +70,7 @@ type Standing struct {
 	// when it last counted the copies of all its objects. Surveyed is nil before that, and while it has copies to count or ask after.
 	Surveyed Generations `json:"surveyed"`
 	Draining []string    `json:"draining"`
+	Copies   int         `json:"copies"` // that it counted for
 	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
 	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
 	// Verifies is always set, for leaders of release 0.6. Read says that it has read its copies for the ticket of Inspect.
@@ -101,6 +104,20 @@ func (c *Client) Mend(ctx context.Context, token string, stores []*api.Node, ids
 // AskThrough is Mend from a caller that cannot reach the other stores. Those that it can reach ask them in its stead.
 func (c *Client) AskThrough(ctx context.Context, token string, stores []*api.Node, others []string, ids []ID) map[string]Holding {
 	return c.holds(ctx, token, stores, ids, "?mend=1&"+url.Values{"ask": others}.Encode())
+}
+
+// Verify has a store read its copies of some objects, and returns those that are whole and that it is not about to drop.
+func (c *Client) Verify(ctx context.Context, token string, store *api.Node, ids []ID) (whole []ID) {
+	if len(ids) == 0 {
+		return nil
+	}
+	answer := c.holds(ctx, token, []*api.Node{store}, ids, "?verify=1")[store.GetName()]
+	for i, id := range ids {
+		if len(answer.Whole) == len(ids) && answer.Whole[i] {
+			whole = append(whole, id)
+		}
+	}
+	return whole
 }
 
 // Abandon tells a store that nothing refers to these objects, so that it need not miss those of which it has only a bad copy.

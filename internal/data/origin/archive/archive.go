@@ -28,6 +28,18 @@ var (
 	ErrInvalid = errors.New("cannot be served")
 )
 
+// NoFolder is an ErrMissing of a path whose folder is not there either, on at least one data server. A disk that leaves with its mount point,
+// as under autofs or ZFS, answers just so. Whoever has seen a file there must not take that for proof.
+type NoFolder struct {
+	Path   string
+	Folder string // the topmost that is not there
+}
+
+func (e NoFolder) Error() string { return missing(e.Path).Error() }
+
+// Unwrap returns ErrMissing.
+func (NoFolder) Unwrap() error { return ErrMissing }
+
 // A Source gives the bytes of files.
 type Source interface {
 	// Read returns length bytes of a file from offset, and the size that the file has now.
@@ -67,8 +79,6 @@ type Entry struct {
 	Copies []Source
 	// OtherInodes has the Inode of each copy but the first.
 	OtherInodes []uint64
-
-	holders []holder // folders above it
 }
 
 // Same reports whether two listings of a path show no change.
@@ -105,8 +115,6 @@ type Config struct {
 	CA string
 	// Roster names the file in which an XRootD cluster's data servers are remembered.
 	Roster string
-	// Folders names the folder in which those that have had files are remembered.
-	Folders string
 	// Dial makes the connections; nil dials directly.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -120,14 +128,12 @@ func Open(cfg Config) (Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := guard(b, cfg.Remote())
-	g.holders = holders(cfg.Folders)
-	return g, nil
+	return guard(b, cfg.Remote()), nil
 }
 
 func openBackend(cfg Config) (backend, error) {
 	if !cfg.Remote() {
-		return openDirectory(cfg.Location, holders(cfg.Folders))
+		return openDirectory(cfg.Location)
 	}
 	base, err := url.Parse(cfg.Location)
 	if err != nil || base.Host == "" || base.User != nil {

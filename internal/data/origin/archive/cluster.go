@@ -162,7 +162,6 @@ func addCopy(file *Entry, other Entry, at webDAV) (*Entry, error) {
 	if at.inCluster {
 		file.Numbers[at.base.Host] = other.Numbers[""]
 	}
-	file.holders = slices.Concat(file.holders, other.holders)
 	file.Mark = stamp(fmt.Sprint(file.Mark, other.Stamp, other.Mark))
 	return file, nil
 }

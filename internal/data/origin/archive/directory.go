@@ -11,21 +11,26 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"example.org/tess/internal/platform/diskturns"
 )
 
 // directory goes through os.Root, which no path or symlink can leave. It opens
 // the root for each call, so that it follows a file system that is mounted again.
 type directory struct {
-	top     string
-	holders holders
+	top   string
+	reads diskturns.Turns
 }
 
-func openDirectory(dir string, hs holders) (backend, error) {
+// directoryReads only keeps the process alive. It is large because a file on tape holds its turn for minutes, and must hold up no other.
+const directoryReads = 2048
+
+func openDirectory(dir string) (backend, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
 	}
-	return directory{dir, hs}, root.Close()
+	return directory{dir, make(diskturns.Turns, directoryReads)}, root.Close()
 }
 
 func classify(name string, err error) error {
@@ -41,7 +46,11 @@ func classify(name string, err error) error {
 	return err
 }
 
-func (d directory) Read(_ context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+func (d directory) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+	if err := d.reads.Take(ctx); err != nil {
+		return nil, 0, err
+	}
+	defer d.reads.Give()
 	root, err := os.OpenRoot(d.top)
 	if err != nil {
 		return nil, 0, err
@@ -59,7 +68,7 @@ func (d directory) Read(_ context.Context, name string, offset, length int64) (i
 	if err != nil {
 		return nil, 0, errors.Join(err, f.Close())
 	}
-	return readCloser{io.NewSectionReader(f, offset, length), f}, info.Size(), nil
+	return readCloser{io.NewSectionReader(d.reads.ReaderAt(f), offset, length), f}, info.Size(), nil
 }
 
 func (directory) Adler32(context.Context, string) (*uint32, error) { return nil, nil }
@@ -124,47 +133,7 @@ func (d directory) List(ctx context.Context, name string, found func(Entry) erro
 		link, err := root.Lstat(above)
 		linked = err == nil && link.Mode().Type() == fs.ModeSymlink
 	}
-	var folder string
-	var held []holder
-	return d.walk(ctx, root, name, info, linked, nil, func(e Entry) error {
-		if !e.EmptyFolder && path.Dir(e.Path) != folder { // after the file, whose look-up may have mounted the disk
-			folder, held = path.Dir(e.Path), nil
-			d.noteDisks(root, folder, e.Linked)
-			for above := folder; above != "."; above = path.Dir(above) {
-				held = append(held, holder{d.String(), above, folderID(root, above)})
-			}
-		}
-		e.holders = held
-		return found(e)
-	})
-}
-
-func (d directory) identify(_ context.Context, folder string) string {
-	root, err := os.OpenRoot(d.top)
-	if err != nil {
-		return ""
-	}
-	defer root.Close()
-	return folderID(root, folder)
-}
-
-func folderID(root *os.Root, folder string) string {
-	info, err := root.Stat(folder)
-	if err != nil {
-		return ""
-	}
-	st := info.Sys().(*syscall.Stat_t)
-	id := fmt.Sprint(st.Dev, st.Ino)
-	if _, err := root.Readlink(folder); err == nil {
-		return id
-	}
-	above, err := root.Stat(path.Dir(folder))
-	if err != nil {
-		return ""
-	} else if above.Sys().(*syscall.Stat_t).Dev != st.Dev {
-		return id + topOfDisk
-	}
-	return id
+	return d.walk(ctx, root, name, info, linked, nil, found)
 }
 
 // walk follows symlinks, but not back into a folder that it is in. A link that
@@ -179,11 +148,6 @@ func (d directory) walk(ctx context.Context, root *os.Root, name string, info fs
 	}
 	if !info.IsDir() || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
 		return nil
-	}
-	for _, away := range d.disksAway(root, name, linked) {
-		if err := found(Entry{Path: away, EmptyFolder: true}); err != nil { // as if it had left its mount point
-			return err
-		}
 	}
 	entries, err := fs.ReadDir(root.FS(), name)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 // A disk that is not mounted, and a manager that has not heard from a server, say "not found" of files that exist.
 // So a path is missing only if, on every volume that could hold it, the nearest folder above it has other entries.
+// If that is not its own folder, the answer is a NoFolder.
 
 // A volume is one tree of folders: a directory, a bucket, a server, or one data server of a cluster.
 type volume interface {
@@ -42,9 +44,8 @@ const proofLife = time.Second
 // guarded is the Archive that callers get, whatever its kind.
 type guarded struct {
 	backend
-	remote  bool
-	served  witnesses
-	holders holders
+	remote bool
+	served witnesses
 
 	mu     sync.Mutex
 	recent map[[2]string]seenFolder // by volume and folder
@@ -71,17 +72,10 @@ func (g *guarded) List(ctx context.Context, name string, found func(Entry) error
 	if err := g.confine(name); err != nil {
 		return err
 	}
-	var last []holder
 	err := g.backend.List(ctx, name, func(e Entry) error {
 		if !e.EmptyFolder {
 			g.served.add(e.Path)
 		}
-		for _, h := range e.holders {
-			if !slices.Contains(last, h) {
-				g.holders.add(h)
-			}
-		}
-		last, e.holders = e.holders, nil
 		return found(e)
 	})
 	if errors.Is(err, ErrMissing) {
@@ -102,8 +96,10 @@ func (g *guarded) Read(ctx context.Context, name string, offset, length int64) (
 		return r, size, err
 	}
 	err = g.prove(ctx, name, false)
-	if errors.Is(err, errUnlisted) && g.servesAny(ctx, g.served.nearest(name)) {
-		err = missing(name)
+	if errors.Is(err, errUnlisted) {
+		if child, neighbours := g.served.nearest(name); g.servesAny(ctx, neighbours) {
+			err = missingFrom(name, child)
+		}
 	}
 	return nil, 0, err
 }
@@ -125,23 +121,35 @@ func (g *guarded) servesAny(ctx context.Context, neighbours []string) bool {
 	return false
 }
 
-// prove returns ErrMissing for a name that the backend did not find, or says why that is not certain.
-func (g *guarded) prove(ctx context.Context, name string, below bool) error {
-	volumes, err := g.volumes(ctx, name, below)
-	if err == nil {
-		err = each(volumes, func(_ int, v volume) error { return g.lacks(ctx, v, name) })
-	}
-	if err != nil {
-		return err
+// missingFrom is the error for a name of which child is the topmost part that is not there.
+func missingFrom(name, child string) error {
+	if child != name {
+		return NoFolder{name, child}
 	}
 	return missing(name)
 }
 
-// lacks is absent, but takes a folder's word from a moment ago, and none for a disk that was mounted below it.
-func (g *guarded) lacks(ctx context.Context, v volume, name string) error {
-	var nearest string
+// prove returns ErrMissing for a name that the backend did not find, or says why that is not certain.
+func (g *guarded) prove(ctx context.Context, name string, below bool) error {
+	volumes, err := g.volumes(ctx, name, below)
+	if err != nil {
+		return err
+	}
+	lacked := make([]string, len(volumes))
+	err = each(volumes, func(i int, v volume) (err error) {
+		lacked[i], err = g.lacks(ctx, v, name)
+		return err
+	})
+	if _, bucket := g.backend.(s3); err != nil || bucket { // which has neither folders nor mount points
+		return cmp.Or(err, missing(name))
+	}
+	return missingFrom(name, slices.Min(append(lacked, name)))
+}
+
+// lacks is absent, but takes a folder's word from a moment ago. It returns the topmost part of the name that is not there.
+func (g *guarded) lacks(ctx context.Context, v volume, name string) (lacked string, _ error) {
 	err := absent(v, name, func(folder, child string) (map[string]bool, error) {
-		nearest = folder
+		lacked = path.Join(folder, child)
 		key := [2]string{v.String(), folder}
 		g.mu.Lock()
 		maps.DeleteFunc(g.recent, func(_ [2]string, f seenFolder) bool { return time.Since(f.at) > proofLife })
@@ -156,10 +164,7 @@ func (g *guarded) lacks(ctx context.Context, v volume, name string) error {
 		g.recent[key] = seenFolder{entries, time.Now()}
 		return entries, err
 	})
-	if disk := g.holders.diskBetween(v, nearest, name); disk != "" && (err == nil || errors.As(err, &emptyFolder{})) {
-		return unproven(name, "a disk was mounted at %q on %s, and is not now. If it is gone for good, make that folder and put a file in it", disk, v)
-	}
-	return err
+	return lacked, err
 }
 
 // absent returns nil only if the volume's folders show that it has nothing of that name.
@@ -183,21 +188,12 @@ func absent(v volume, name string, entriesOf func(folder, child string) (map[str
 		case len(entries) == 0 && folder == ".":
 			return unproven(name, "the archive is empty on %s; is it mounted? If it is meant to be empty, make a folder in it", v)
 		case len(entries) == 0:
-			return unproven(name, "%w", emptyFolder{folder, v})
+			return unproven(name, "the folder %q is empty on %s; is it mounted?", folder, v)
 		case entries[path.Base(child)] || child == ".":
 			return unproven(name, "%s has an entry %q, which is a broken link, or is out of reach for now", v, child)
 		}
 		return nil
 	}
-}
-
-type emptyFolder struct {
-	name string
-	on   volume
-}
-
-func (e emptyFolder) Error() string {
-	return fmt.Sprintf("the folder %q is empty on %s; is it mounted? If it is meant to be empty, remove it or put a file in it", e.name, e.on)
 }
 
 func unproven(name, format string, args ...any) error {
@@ -222,12 +218,14 @@ func (w *witnesses) add(name string) {
 	w.names[w.next], w.next = name, (w.next+1)%len(w.names)
 }
 
-// nearest returns a few others, from the nearest folder above name that has any.
-func (w *witnesses) nearest(name string) (near []string) {
-	for child := name; child != "." && len(near) == 0; child = path.Dir(child) {
-		near = w.beside(child)
+// nearest returns a few others, from the nearest folder above name that has any, and the entry of that folder that leads to name.
+func (w *witnesses) nearest(name string) (child string, near []string) {
+	for child = name; child != "."; child = path.Dir(child) {
+		if near = w.beside(child); len(near) > 0 {
+			break
+		}
 	}
-	return near
+	return child, near
 }
 
 // beside returns a few that are under the folder of a name, and not under the name.

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/net/webdav"
+
+	"example.org/tess/internal/platform/diskturns"
 )
 
 func put(t *testing.T, path, data string) {
@@ -53,6 +55,28 @@ func answers(t *testing.T, a Archive, name string, want error) {
 	}
 }
 
+// lacksFolder checks that a read finds a name missing, and with it a folder above it, or none.
+func lacksFolder(t *testing.T, a Archive, name, want string) {
+	t.Helper()
+	_, _, err := read(t, a, name, 0, 1)
+	if got, _ := errors.AsType[NoFolder](err); !errors.Is(err, ErrMissing) || got.Folder != want {
+		t.Errorf("read %q: got %v without the folder %q, want it missing without %q", name, err, got.Folder, want)
+	}
+}
+
+func TestAMissingFolderIsToldFromAMissingFile(t *testing.T) {
+	dir := t.TempDir()
+	put(t, dir+"/pool/disk1/f", "x")
+	dav := &webdav.Handler{FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}
+	for _, location := range []string{dir, serve(t, dav), serve(t, http.FileServer(http.Dir(dir)))} {
+		a := open(t, Config{Location: location})
+		entry(t, a, "pool/disk1/f", "")
+		lacksFolder(t, a, "pool/disk1/g", "")
+		lacksFolder(t, a, "pool/disk2/f", "pool/disk2")
+		lacksFolder(t, a, "pool/disk2/run/f", "pool/disk2")
+	}
+}
+
 // provesMissing is what every archive with folders must do. Each call of reopen gives one over dir that has seen nothing yet.
 func provesMissing(t *testing.T, dir string, reopen func() Archive) {
 	check(t, os.MkdirAll(dir, 0o755))
@@ -76,7 +100,7 @@ func provesMissing(t *testing.T, dir string, reopen func() Archive) {
 
 func TestMissingNeedsProof(t *testing.T) {
 	dir := t.TempDir() + "/store"
-	provesMissing(t, dir, func() Archive { return guard(directory{top: dir}, false) })
+	provesMissing(t, dir, func() Archive { return guard(directory{dir, diskturns.New()}, false) })
 	url := serve(t, davOver(filepath.Dir(dir)))
 	provesMissing(t, dir, func() Archive { return open(t, Config{Location: url + "/store"}) })
 }

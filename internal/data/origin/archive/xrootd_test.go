@@ -105,7 +105,7 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	stopSecond := member(2, env...)
 	roster := top + "/data-servers"
 	reopen := func() Archive {
-		return open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Roster: roster, Folders: top + "/folders"})
+		return open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Roster: roster})
 	}
 	a := reopen()
 	formed := func(want int) {
@@ -142,14 +142,17 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	if e := entry(t, a, "run", "run"); !e.Ordinary || !strings.HasSuffix(e.EmptyOn, fmt.Sprint(port+2)) {
 		t.Errorf("a folder that one server has emptied is %+v", e)
 	}
-	areGone(t, a, map[string]bool{"run/lost": false})
+	answers(t, a, "run/lost", ErrUnproven)
 	check(t, errors.Join(os.Remove(top+"/data2/run"), os.Rename(top+"/unmounted", top+"/data2/run")))
 	put(t, top+"/data1/named/f", "x")
 	put(t, top+"/data2/listed/f", "x")
 	entry(t, a, "named/f", "")
 	entry(t, a, "listed", "")
 	check(t, errors.Join(os.Remove(top+"/data1/named/f"), os.Remove(top+"/data2/listed/f")))
-	areGone(t, a, map[string]bool{"named/f": true, "listed/f": true})
+	answers(t, a, "named/f", ErrUnproven)
+	answers(t, a, "listed/f", ErrUnproven)
+	put(t, top+"/data1/named/g", "x")
+	lacksFolder(t, a, "named/f", "named") // the second server, whose disk may have held it
 	answers(t, a, "run/absent", ErrMissing)
 
 	member(3, append(env, "EXPORT=/run/era/b")...)

@@ -69,8 +69,6 @@ func (d webDAV) complete(ctx context.Context, name string, l davListing) (davLis
 	if l.file != nil {
 		if f, err := d.xroot.glance(ctx, address, full); err == nil { // or else its stamp stays weak
 			f.describe(l.file, address)
-			folder, _ := d.xroot.glance(ctx, address, path.Dir(full))
-			l.file.holders = d.holding(folder, f, name)
 		}
 		return l, nil
 	}
@@ -98,32 +96,12 @@ func (d webDAV) complete(ctx context.Context, name string, l davListing) (davLis
 			f.inode = 0
 		}
 		f.describe(&file, address)
-		file.holders = d.holding(folder, f, file.Path)
 		if !f.special {
 			files = append(files, file)
 		}
 	}
 	l.files = files
 	return l, nil
-}
-
-// holding returns the folder of a file, if the server tells one from the other by their inodes.
-func (d webDAV) holding(folder, file xrootFile, name string) []holder {
-	if folder.inode == 0 || file.inode == 0 || folder.id == file.id {
-		return nil
-	}
-	return []holder{{d.String(), path.Dir(name), folder.id}}
-}
-
-func (d webDAV) identify(ctx context.Context, folder string) string {
-	if !d.xrootd.Load() {
-		return ""
-	}
-	f, err := d.xroot.glance(ctx, d.xrootAddress(&d.base), d.xrootPath(folder))
-	if err != nil {
-		return ""
-	}
-	return f.id
 }
 
 // listAgain tells a name that PROPFIND cannot stat from one that was made or removed meanwhile.

@@ -121,6 +121,25 @@ func (s *Store) keepLifts() error {
 	return err
 }
 
+// Shed deletes good copies that no tombstone covers. Their names stay usable.
+//
+// The index is flushed first. A tombstone is applied again after a crash, but nothing would tell this store that it lists copies whose bytes are gone.
+func (s *Store) Shed(ids []ID) error {
+	return s.update(func(c *change) (gone []Object, _ error) {
+		c.lasting = true
+		for _, id := range ids {
+			o, err := find(c, id)
+			if err == nil {
+				c.remove(o)
+				gone = append(gone, o)
+			} else if !errors.Is(err, ErrNotFound) {
+				return nil, err
+			}
+		}
+		return gone, nil
+	})
+}
+
 // drop forgets a bad copy, so that another store's can replace it. Its bytes
 // stay, since they may be all that is left of the object, and Recover may find them whole.
 func (s *Store) drop(o Object, why error) error {
@@ -210,6 +229,11 @@ func (s *Store) update(edit func(*change) ([]Object, error)) error {
 	}
 	if err := s.apply(c); err != nil {
 		return err
+	}
+	if c.lasting {
+		if err := s.index.Flush(); err != nil {
+			return err
+		}
 	}
 	for id, objects := range byPack {
 		if err := s.reclaim(id, objects); err != nil && !errors.Is(err, fs.ErrNotExist) {

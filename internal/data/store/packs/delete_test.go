@@ -28,3 +28,22 @@ func TestWhatCameUnderALiftedTombstoneSurvivesAKill(t *testing.T) {
 		t.Fatalf("%d of 10 new objects are left, and %d removed ones are back", countWhole(s, revived), countWhole(s, removed))
 	}
 }
+
+func TestAShedCopyIsNotListedAfterAKillAndCanComeBack(t *testing.T) {
+	s := open(t, Config{Dir: t.TempDir()})
+	ids := fill(t, s, "task/1/", 20)
+	check(t, s.Close())
+	s = open(t, s.cfg)
+	check(t, s.Shed(ids[:10]))
+
+	s = kill(t, s)
+	for _, id := range ids[:10] {
+		if _, err := s.Find(id); !errors.Is(err, ErrNotFound) {
+			t.Errorf("%s is listed, though its bytes are gone: %v", id.Key, err)
+		}
+	}
+	fill(t, s, "task/1/", 10)
+	if n := countWhole(kill(t, s), ids); n != 20 {
+		t.Errorf("%d of 20 objects are whole", n)
+	}
+}

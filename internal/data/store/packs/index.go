@@ -145,6 +145,7 @@ func (s *Store) List(after ID, limit int) ([]Object, error) {
 type change struct {
 	*pebble.Batch
 	objects, bytes int64
+	lasting        bool // it must be on disk before any bytes are freed
 }
 
 func (s *Store) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }

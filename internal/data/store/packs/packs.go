@@ -22,7 +22,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/diskturns"
 	"example.org/tess/internal/platform/pebbleio"
 )
 
@@ -78,7 +80,8 @@ type Store struct {
 	losses, rebuilds atomic.Uint64
 	dropping         sync.Mutex // taken before life, so that Dropped lists all that Losses has counted
 	health           health
-	rotten           sync.Map // by ID, the dropped copies whose bytes are known to be wrong or gone
+	reads, writes    diskturns.Turns // writes are those of large objects: small ones queue for one commit
+	rotten           sync.Map        // by ID, the dropped copies whose bytes are known to be wrong or gone
 
 	// mu orders all changes to the packs and the index.
 	mu       sync.Mutex
@@ -99,7 +102,7 @@ func Open(cfg Config) (*Store, error) {
 	if cfg.Sync == nil {
 		cfg.Sync = (*os.File).Sync
 	}
-	s := &Store{cfg: cfg}
+	s := &Store{cfg: cfg, reads: diskturns.New(), writes: diskturns.New()}
 	err := os.MkdirAll(s.path("packs"), 0o700)
 	if err != nil {
 		return nil, err
@@ -177,12 +180,13 @@ func (s *Store) Open(id ID) (*Reader, error) {
 }
 
 func (s *Store) openPack(id uint64) (*os.File, error) {
+	defer s.reads.Hold()()
 	defer s.health.begin()()
 	return os.Open(s.packPath(id))
 }
 
 func (s *Store) section(pack *os.File, o Object) *io.SectionReader {
-	return io.NewSectionReader(watchedFile{pack, &s.health}, o.offset, o.Size)
+	return io.NewSectionReader(s.reads.ReaderAt(watchedFile{pack, &s.health}), o.offset, o.Size)
 }
 
 // Check verifies every byte of an object, which it reads through wrap so that the caller can pace or stop it.
@@ -219,6 +223,11 @@ func (s *Store) Rebuilds() uint64 { return s.rebuilds.Load() }
 
 // Usage is what a store holds, and what it can still take.
 type Usage struct{ Objects, Bytes, Arriving, Free int64 }
+
+// BelowReserve is what the store can take before it is nearly full.
+func (u Usage) BelowReserve() int64 {
+	return placement.Space{Used: u.Bytes, Free: u.Free}.BelowReserve()
+}
 
 // Usage leaves a reserve of the disk out of Free, for the index.
 func (s *Store) Usage() (Usage, error) {

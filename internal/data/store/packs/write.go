@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/diskturns"
 )
 
 const (
@@ -24,14 +25,16 @@ const (
 	packLifetime = 256
 )
 
-// Mode says what Put does with a key that holds a different object.
-type Mode bool
+// Mode says what Put does with a key that holds a different object, and what room it may use.
+type Mode int
 
 const (
 	// Once refuses. It is for clients.
-	Once Mode = true
+	Once Mode = iota
 	// Beside keeps both. It is for copies from another store, which may be the committed one.
-	Beside Mode = false
+	Beside
+	// Sparing is Beside, and leaves the reserve for new outputs alone.
+	Sparing
 )
 
 type write struct {
@@ -53,7 +56,11 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 	w := &write{Object: Object{ID: ID{Key: key, Hash: m.Hash}, Size: m.Size}, mode: mode, turn: make(chan bool, 1)}
 	defer s.arriving.Add(-m.Size)
 	usage, err := s.Usage()
-	if arriving := s.arriving.Add(m.Size); err == nil && arriving > usage.Free {
+	room := usage.Free
+	if mode == Sparing {
+		room = usage.BelowReserve()
+	}
+	if arriving := s.arriving.Add(m.Size); err == nil && arriving > room {
 		if _, err = s.Find(w.ID); errors.Is(err, ErrNotFound) {
 			return ErrFull
 		}
@@ -80,13 +87,15 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 }
 
 func (s *Store) receive(w *write, m *parcel.Manifest, r io.Reader) error {
+	give := s.writes.Hold()
 	f, err := os.CreateTemp(s.path("incoming"), "")
+	give()
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	w.file = f.Name()
-	out := bufio.NewWriterSize(&flushingFile{file: f}, 256<<10)
+	out := bufio.NewWriterSize(&flushingFile{file: f, turns: s.writes}, 256<<10)
 	_, _ = out.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
 	if err := m.Copy(out, r); err != nil {
 		return err
@@ -94,17 +103,20 @@ func (s *Store) receive(w *write, m *parcel.Manifest, r io.Reader) error {
 	if err := out.Flush(); err != nil {
 		return err
 	}
+	defer s.writes.Hold()()
 	return s.cfg.Sync(f)
 }
 
 // A flushingFile keeps the disk at work while the bytes arrive.
 type flushingFile struct {
 	file  *os.File
+	turns diskturns.Turns
 	dirty int
 }
 
 func (f *flushingFile) Write(p []byte) (int, error) {
 	const every = 8 << 20
+	defer f.turns.Hold()()
 	f.dirty += len(p)
 	if f.dirty >= every {
 		f.dirty = 0

@@ -1,0 +1,76 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// The archive is immutable, so the catalogue is the record of what each origin has. Only an admin's word takes a copy off it.
+
+// Copies is what the catalogue knows of where a path of the archive is.
+type Copies struct {
+	Seen []string // origins that have had it, in any version, and that no admin has said it is gone from
+	Gone []string // those that one has
+}
+
+func (p *Place) copies(counts func(*Registration) bool) (c Copies) {
+	for _, s := range p.GetRegistrations() {
+		if !counts(s) {
+			continue
+		}
+		c.Gone = append(c.Gone, s.GetGone()...)
+		for _, origin := range slices.Concat(api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared())) {
+			if !slices.Contains(s.GetGone(), origin) {
+				c.Seen = append(c.Seen, origin)
+			}
+		}
+	}
+	c.Gone = slices.DeleteFunc(c.Gone, func(origin string) bool { return slices.Contains(c.Seen, origin) })
+	return c
+}
+
+// EachUnder calls fn with each path at or under one that the archive has had on more than one user's word.
+func EachUnder(r pebble.Reader, top string, fn func(path string, c Copies) error) error {
+	archive, endMark := placesKey("").Text(""), len(record.Key(nil).Text(""))
+	ranges := []record.Key{archive.Text(top), record.Key(string(archive) + top + "/")}
+	if top == "." {
+		ranges = []record.Key{archive}
+	}
+	vouched := func(s *Registration) bool { return s.GetClaimant() == "" }
+	for _, under := range ranges {
+		err := record.Each(r, under, under.End(), func(key record.Key, p *Place) (bool, error) {
+			if !slices.ContainsFunc(p.GetRegistrations(), vouched) {
+				return true, nil
+			}
+			return true, fn(string(key[len(archive):len(key)-endMark]), p.copies(vouched))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func markGone(tx *record.Txn, g *Gone) {
+	for _, path := range g.GetPaths() {
+		key, place := placeKey(&api.File{Path: path}), &Place{}
+		if !tx.Get(key, place) {
+			continue
+		}
+		for _, s := range place.GetRegistrations() {
+			if !slices.Contains(s.GetGone(), g.GetOrigin()) {
+				s.Gone = append(s.Gone, g.GetOrigin())
+			}
+		}
+		tx.Put(key, place)
+	}
+}
+
+// seenAgain takes back an admin's word for the origins that have given these stamps.
+func (s *Registration) seenAgain(stamps map[string]uint64) {
+	s.Gone = slices.DeleteFunc(s.Gone, func(origin string) bool { return stamps[origin] != 0 })
+}

@@ -1,0 +1,232 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/waittest"
+)
+
+// DropCopies decides nothing unless the test has set g.decide.
+func (g *grid) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*api.DropCopiesResponse, error) {
+	decide := g.decide.Load()
+	if decide == nil {
+		return nil, errors.New("no leader decides")
+	}
+	if len(req.GetCopies()) == 0 {
+		return &api.DropCopiesResponse{}, nil
+	}
+	return &api.DropCopiesResponse{}, (*decide)(auth.Caller(ctx).GetName())
+}
+
+func (g *grid) deciding(decide func(store string) error) { g.decide.Store(&decide) }
+
+func allow(string) error { return nil }
+
+func (g *grid) awaitCopies(copies int, all []*api.Stored) {
+	g.t.Helper()
+	for _, stored := range all {
+		waittest.Until(g.t, "the copies of "+stored.Object, func() bool { return len(g.holders(stored)) == copies })
+	}
+}
+
+func (g *grid) standingOf(s *testStore) *api.NodeStatus {
+	return g.client.Holds(g.t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name].Status()
+}
+
+// withSurplus returns a grid with one object on all three stores, the two that are to keep it, and the third.
+func withSurplus(t *testing.T) (g *grid, stored *api.Stored, keepers []*testStore, third *testStore) {
+	g = newGrid(t, Config{}, "s0", "s1", "s2")
+	stored = g.putMany(1, 1)[0]
+	keepers = g.holders(stored)
+	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return !slices.Contains(keepers, s) })]
+	keepers[0].stop()
+	waittest.Until(t, "the repair", func() bool { return slices.Contains(g.holders(stored), third) })
+	g.start(keepers[0])
+	g.awaitCopies(3, []*api.Stored{stored})
+	return g, stored, keepers, third
+}
+
+func TestSurplusCopiesGoOnlyByTheLeadersDecision(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
+	all := g.putMany(1, 60)
+	before := map[string][]*testStore{}
+	for _, stored := range all {
+		before[stored.Object] = g.holders(stored)
+	}
+	g.stores[2].stop()
+	g.awaitSites(2, all)
+	var refused atomic.Int32
+	g.deciding(func(string) error { refused.Add(1); return errors.New("not now") })
+	g.start(g.stores[2])
+	waittest.Until(t, "some refusals", func() bool { return refused.Load() > 6 })
+	for _, stored := range all {
+		if n := len(g.holders(stored)); slices.Contains(before[stored.Object], g.stores[2]) && n != 3 {
+			t.Fatalf("%s has %d copies, though no drop was decided", stored.Object, n)
+		}
+	}
+	g.deciding(allow)
+	g.awaitCopies(2, all)
+	for _, stored := range all {
+		if !slices.Equal(g.holders(stored), before[stored.Object]) {
+			t.Errorf("%s is not where it was uploaded", stored.Object)
+		}
+	}
+	g.mustRead(all)
+}
+
+func TestNoCopyIsDroppedBesideABadOne(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{ScrubRate: 1}, "s0", "s1", "s2")
+	const object = "task/1/0/1/"
+	files := parceltest.Files{"result": parceltest.Noise(object, 2*scrubBurst)} // more than the scrub will ever get through
+	stored, err := g.put(object, files.Parcel(t))
+	check(t, err)
+	keepers := g.holders(stored)
+	keepers[0].stop()
+	g.awaitSites(2, []*api.Stored{stored})
+	parceltest.Flip(t, keepers[0].Dir, files["result"])
+	g.deciding(func(store string) error {
+		t.Errorf("%s asks to drop one of two good copies", store)
+		return nil
+	})
+	g.start(keepers[0])
+	ids := []packs.ID{{Key: object, Hash: parcel.HashFrom(stored.ManifestHash)}}
+	waittest.Until(t, "the bad copy to be found, and the third to be counted again", func() bool {
+		answers := g.client.Holds(t.Context(), keepers[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), ids)
+		return len(answers) == 3 && !slices.ContainsFunc(g.stores, func(s *testStore) bool { return answers[s.Name].Has[0] == (s == keepers[0]) })
+	})
+	if n := len(g.holders(stored)); n != 2 {
+		t.Errorf("%d good copies are left", n)
+	}
+}
+
+// The decision is held up while each keeper in turn loses its disk, and is given the time to be repaired.
+func TestADecisionThatComesLateTakesNoCopyThatIsCounted(t *testing.T) {
+	t.Parallel()
+	g, stored, keepers, third := withSurplus(t)
+	asked, late := make(chan struct{}), make(chan struct{})
+	var decided atomic.Bool
+	g.deciding(func(string) error {
+		if decided.Swap(true) {
+			return errors.New("only the late decision counts")
+		}
+		close(asked)
+		<-late
+		return nil
+	})
+	<-asked
+	ids := []packs.ID{{Key: stored.Object, Hash: parcel.HashFrom(stored.ManifestHash)}}
+	counted := func() (holders []string) {
+		for name, answer := range g.client.Holds(t.Context(), third.Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), ids) {
+			if answer.Has[0] {
+				holders = append(holders, name)
+			}
+		}
+		return holders
+	}
+	if slices.Contains(counted(), third.Name) {
+		t.Error("a store answers for a copy that it has asked to drop")
+	}
+	g.wipe(keepers[0]) // so the repair must send the object to the third store again
+	waittest.Until(t, "the repair", func() bool { return len(counted()) == 2 })
+	close(late)
+	waittest.Until(t, "the drop to end", func() bool { n, _ := waittest.Inside("(*server).shed"); return n == 0 })
+	if holders := g.holders(stored); len(holders) != 2 {
+		t.Errorf("%d copies are left", len(holders))
+	}
+}
+
+func TestAStoreThatReturnsWithAnOldDiskObeysNoOldDecision(t *testing.T) {
+	t.Parallel()
+	g, stored, keepers, third := withSurplus(t)
+	all, old := []*api.Stored{stored}, t.TempDir()+"/old"
+	third.stop()
+	check(t, os.CopyFS(old, os.DirFS(third.Dir)))
+	g.deciding(allow)
+	g.start(third)
+	g.awaitCopies(2, all)
+	for _, s := range g.stores {
+		g.wipe(s)
+	}
+	check(t, os.Rename(old, third.Dir))
+	for _, s := range append(keepers, third) {
+		g.start(s)
+	}
+	g.awaitSites(2, all)
+	g.mustRead(all)
+}
+
+func TestRepairLeavesAReserveWhileAStoreIsAway(t *testing.T) {
+	t.Parallel()
+	const capacity = 2 << 20
+	g := newGrid(t, Config{Capacity: capacity}, "s0", "s1", "s2")
+	g.deciding(allow)
+	put := func(task, n int) (all []*api.Stored) {
+		for job := range n {
+			object := fmt.Sprintf("task/%d/%d/1/", task, job)
+			stored, err := g.put(object, parceltest.Files{"result": parceltest.Noise(object, capacity/100)}.Parcel(t))
+			check(t, err)
+			all = append(all, stored)
+		}
+		return all
+	}
+	all := put(1, 105) // 70% of each store
+	g.stores[0].stop()
+	for _, s := range g.stores[1:] {
+		waittest.Until(t, "the repair to stop", func() bool {
+			status := g.standingOf(s)
+			if placement.SpaceOf(status).BelowReserve() < 0 {
+				t.Fatalf("the repair has left %d bytes of %d", status.GetFreeBytes(), capacity)
+			}
+			return strings.Contains(strings.Join(status.GetProblems(), ""), "keep the rest of their room")
+		})
+	}
+	all = append(all, put(2, 5)...)
+	g.start(g.stores[0])
+	g.awaitCopies(2, all)
+}
+
+func TestAStoreWithANewDiskIsRefilledIntoItsReserve(t *testing.T) {
+	t.Parallel()
+	const object = "task/1/0/1/"
+	g := newGrid(t, Config{Capacity: 100_000}, "s0", "s1")
+	stored, err := g.put(object, parceltest.Files{"result": parceltest.Noise(object, 95_000)}.Parcel(t))
+	check(t, err)
+	g.wipe(g.stores[0])
+	g.start(g.stores[0])
+	g.awaitCopies(2, []*api.Stored{stored})
+}
+
+func TestThreeCopiesAreMadeAtOnceAndKept(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 2, Copies: 3}, anyAddress, Config{}, "s0", "s0", "s1", "s1")
+	g.deciding(allow)
+	waittest.Until(t, "the first surveys", g.surveyed)
+	all := g.putMany(1, 20)
+	for _, stored := range all {
+		if holders := g.holders(stored); len(holders) != 3 {
+			t.Fatalf("%s has %d copies when its upload returns", stored.Object, len(holders))
+		}
+	}
+	g.stores[3].stop()
+	g.awaitCopies(3, all)
+	g.start(g.stores[3])
+	g.awaitCopies(3, all)
+	g.wipe(g.stores[0])
+	g.wipe(g.stores[2])
+	g.mustRead(all)
+}
