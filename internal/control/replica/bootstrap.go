@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,33 @@ func found(cfg Config, backup io.Reader, cmds []Command) (results []any, err err
 		return err
 	})
 	return results, err
+}
+
+// Replay writes a backup of what a state becomes by the entries that follow it, which come in runs, and leaves cfg's machines at that state.
+// It returns the last entry's position. cfg.Dir must be empty, and is of no use afterwards.
+func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], backup io.Writer) (at Mark, err error) {
+	err = offline(cfg, func(d *disk.Disk) error {
+		applied, err := d.Stage(state)
+		if err != nil {
+			return err
+		}
+		if err := d.Adopt(); err != nil {
+			return err
+		}
+		for run, err := range entries {
+			if err == nil {
+				applied, _, err = d.Apply(&core.Apply{After: applied, Entries: run})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		at = Mark{Group: applied.Membership.GetGroup(), Term: applied.Position.Term, Index: applied.Position.Index}
+		s := d.Snapshot()
+		defer s.Close()
+		return disk.Export(s, backup)
+	})
+	return at, err
 }
 
 // offline opens the disk of a member that is not running.

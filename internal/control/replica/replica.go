@@ -44,6 +44,7 @@ type Replica struct {
 	core      *core.Core
 	links     map[route]*link
 	leader    *leaderInfo
+	growth    growth
 	installed chan struct{} // closed when the staged snapshot is in the database
 }
 
@@ -82,6 +83,7 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger,
 	}, saved)
+	r.growth.log = saved.Log
 	r.setLeader("", 0)
 	r.do(func() {
 		r.users.Go(r.tick)
@@ -171,6 +173,7 @@ func (r *Replica) do(event func()) (done bool) {
 	for _, o := range out.Send {
 		r.send(o)
 	}
+	r.growth.note(out)
 	if out.Write != nil {
 		r.useDisk(func() error { return r.write(out.Write) })
 	}

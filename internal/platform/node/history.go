@@ -139,3 +139,6 @@ func (n *Node) Invited() *api.Mark {
 	claims, _ := auth.Peek(n.invitation.Token) // Start has read it
 	return claims.GetIssuedAt()
 }
+
+// Authority returns the grid's, without its key.
+func (n *Node) Authority() auth.CA { return auth.CA{Certificate: n.invitation.Ca} }

@@ -125,6 +125,14 @@ func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
 	return nil
 }
 
+// Adopt puts the state that Stage received into a disk that is no member's, for Apply to go on from.
+func (d *Disk) Adopt() error {
+	if err := d.install(); err != nil {
+		return err
+	}
+	return d.restoreMachines()
+}
+
 // Found makes an empty disk the only member of a new group, and applies first.
 // If fromStaged is set, the machines start from the state that Stage received.
 func (d *Disk) Found(group uint64, self *core.Member, fromStaged bool, first *core.Batch) ([]any, error) {

@@ -1,0 +1,53 @@
+package logtail
+
+import (
+	"maps"
+	"slices"
+
+	"example.org/tess/api"
+)
+
+// A source is a state that a restore could begin with.
+type source struct {
+	at     *api.TailPoint
+	ledger *Ledger
+}
+
+// furthest names the stores that have the furthest log, if any has one.
+//
+// An entry was told only when a store had it and, after it, an entry of the telling leader's term. Every log that ends at or past
+// that entry has all that was committed before it. It may also end in entries that never were, whose proposers got no answer.
+func furthest(heard map[string]*api.TailStanding) (names []string) {
+	var last *api.TailPoint
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		if p := heard[name].GetLast(); p.Compare(last) > 0 {
+			last, names = p, []string{name}
+		} else if p != nil && p.Compare(last) == 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// outruns reports whether a backup has all that a store has, and more. One that was saved from an old disk can be further, and lack that.
+func (backup source) outruns(s *api.TailStanding) bool {
+	if backup.ledger.GetSuccession() != nil || backup.at.Compare(s.GetLast()) <= 0 {
+		return false
+	}
+	return backup.at.CompareGroup(s.GetLast()) > 0 || backup.at.CompareGroup(s.GetCommitted()) != 0 || !backup.ledger.lacks(s.Committed, backup.at)
+}
+
+// successor returns the ledger of the group that goes on from a state. floor is an epoch above those that only unheard stores know.
+func (s source) successor(heard map[string]*api.TailStanding, floor uint64) *Ledger {
+	l := &Ledger{Epoch: max(s.at.Epoch+1, floor), Required: s.ledger.GetRequired(), Succession: new(Succession)}
+	for _, name := range slices.Sorted(maps.Keys(heard)) {
+		if standing := heard[name]; standing != nil {
+			l.Epoch, l.Required = max(l.Epoch, standing.Leader.GetEpoch()+1), l.Required || standing.Last != nil
+			l.Succession.Stores = append(l.Succession.Stores, name)
+			if standing.Last.Compare(l.Succession.Of) > 0 {
+				l.Succession.Of = standing.Last
+			}
+		}
+	}
+	return l
+}

@@ -1,0 +1,287 @@
+package logtail
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/tail"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+)
+
+const (
+	// keeperLag is how long a keeper waits to hear how far the log is committed, if no entries bring that.
+	keeperLag = 100 * time.Millisecond
+	// heartbeat finds out that an idle store has dropped its copy, or been claimed by others.
+	heartbeat = time.Second
+	// piece is how much of a state is sealed at a time.
+	piece = 256 << 10
+)
+
+func tailClient(transport http.RoundTripper, address string, token func() string) api.TailClient {
+	return api.NewTailClient(dial.WithToken(transport, token), "https://"+address,
+		connect.WithReadMaxBytes(tail.MaxMessage), connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// A feeder keeps one store claimed, and sends it the log when the office says so.
+type feeder struct {
+	*Service
+	office                  *office
+	name                    string
+	sealer                  sealer
+	looks, appends, rebases api.TailClient
+}
+
+func newFeeder(s *Service, o *office, store *api.Node, pass string, key sealer) *feeder {
+	token := func() string { return s.Node.Token(auth.Store) }
+	return &feeder{
+		Service: s, office: o, name: store.Name, sealer: key, looks: tailClient(s.entries, store.Address, func() string { return pass }),
+		appends: tailClient(s.entries, store.Address, token), rebases: tailClient(s.states, store.Address, token),
+	}
+}
+
+func (f *feeder) run(ctx context.Context) {
+	for failures := 1; ; failures++ {
+		began := time.Now()
+		err := f.follow(ctx)
+		if ctx.Err() != nil {
+			return
+		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
+			err = errors.New("it runs a release before 0.7")
+		}
+		f.update(f.office, func() { f.office.lost(f.name, err) })
+		if time.Since(began) > heartbeat {
+			failures = 0
+		}
+		if dial.Pause(ctx, failures, 250*time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+// follow returns why the store could not be claimed, or is so no longer.
+func (f *feeder) follow(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stuck := liveness.Watch(cancel, liveness.Limit{After: liveness.StuckAfter * liveness.Patience(f.Node.Directory().Lease()), Err: liveness.ErrSilent})
+	defer func() { stuck.Stop(); err = cmp.Or(stuck.Err(), err) }()
+	standing, err := f.look(ctx)
+	if err != nil {
+		return err
+	}
+	stuck.Pause()
+	if err := f.until(ctx, f.office.mayClaim); err != nil {
+		return err
+	}
+	stuck.Resume()
+	calls, ctx := errgroup.WithContext(ctx)
+	stream, err := f.appends.Follow(ctx)
+	if err != nil {
+		return err
+	}
+	defer stream.CloseResponse()
+	defer context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })()     // or a Receive outlasts ctx
+	_ = stream.Send(&api.TailAppend{Leader: f.office.self, Claim: standing}) // Receive says why it failed
+	if _, err := stream.Receive(); err != nil {
+		return err
+	}
+	after := f.office.resume(standing, f.Log.Holds)
+	f.update(f.office, func() { f.office.claimed(f.name, after != nil) })
+
+	var wantsState atomic.Bool
+	calls.Go(func() error {
+		for {
+			ack, err := stream.Receive()
+			if err != nil {
+				return err
+			}
+			stuck.Heard()
+			wantsState.Store(ack.WantsState)
+			f.acked(f.office, f.name, ack.Held)
+		}
+	})
+	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState) })
+	return calls.Wait()
+}
+
+// look returns the store's standing, if it has nothing against this leader.
+func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
+	standing, err := f.looks.Look(ctx, new(api.TailRequest))
+	if err != nil {
+		return nil, err
+	} else if standing.Name != f.name {
+		return nil, fmt.Errorf("%s answers at its address", standing.Name)
+	}
+	committed, err := f.Log.Committed(f.office.self.Term)
+	if err != nil {
+		return nil, err
+	}
+	doubted := false
+	f.update(f.office, func() { doubted, err = f.office.doubted, f.office.judge(f.name, standing, committed) })
+	// The store may only have heard a later leader, of whom this one has yet to hear.
+	if errors.Is(err, errOtherHistory) && doubted && f.Log.Barrier(ctx) == nil && f.Log.Mark().Term == f.office.self.Term {
+		f.Log.Outdate(fmt.Sprintf("store %s has seen a later one", f.name))
+	}
+	return standing, err
+}
+
+// send passes on the log after an entry, or begins with the state if that is nil.
+func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	defer cancel(nil)
+	var rebased chan *api.TailPoint // nil unless a state is on its way
+	var told uint64
+	var sent, rebasedAt time.Time
+	ticker := time.NewTicker(review)
+	defer ticker.Stop()
+	for wasKeeper := false; ; {
+		grown := f.Log.Grown()
+		f.mu.Lock()
+		keeps, succeeding := f.office.keeps(f.name), f.office.ledger.GetSuccession() != nil
+		f.mu.Unlock()
+		// Acknowledgements from before the last state may still ask for one.
+		if keeps && rebased == nil && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
+			done := make(chan *api.TailPoint, 1)
+			rebased = done
+			sending.Go(func() {
+				if base, err := f.sendState(ctx); err != nil {
+					cancel(fmt.Errorf("send the state: %w", err))
+				} else {
+					done <- base
+				}
+			})
+		}
+		m, err := f.next(keeps, after)
+		if errors.Is(err, replica.ErrCompacted) {
+			after = nil
+			continue
+		} else if err != nil {
+			return err
+		}
+		wait := heartbeat
+		if succeeding { // a point that is committed would tell the old group that it has been replaced
+			m.Committed = nil
+		} else if m.Committed.Index > told && keeps {
+			wait = keeperLag
+		}
+		if keeper := m.After != nil; len(m.Entries) > 0 || keeper != wasKeeper || time.Since(sent) >= wait {
+			if err := stream.Send(m); err != nil {
+				<-ctx.Done() // Receive says why
+			}
+			told, sent, wasKeeper = m.Committed.GetIndex(), time.Now(), keeper
+		}
+		if n := len(m.Entries); n > 0 && ctx.Err() == nil {
+			after = after.At(m.Entries[n-1].Term, after.Index+uint64(n))
+			grown = alreadyGrown()
+		} else if m.After == nil {
+			grown = nil
+		}
+		select {
+		case <-grown:
+		case <-ticker.C:
+		case base := <-rebased:
+			if rebased, rebasedAt = nil, time.Now(); base.Compare(after) > 0 {
+				after = base
+			}
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func alreadyGrown() <-chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}
+
+// next makes a message with the entries that follow after, if the store is to have any.
+func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
+	self, last := f.office.self, uint64(math.MaxUint64)
+	committed, err := f.Log.Committed(self.Term)
+	m := &api.TailAppend{Leader: self, Committed: self.At(self.Term, committed)}
+	m.Committed.Run = self.Run
+	if err != nil || !keeps || after == nil {
+		return m, err
+	}
+	// A small group's disks may all be put back. Its next leader would then take a told entry for one that was never committed, and overwrite it.
+	if f.Log.Small() {
+		last = committed
+	}
+	entries, err := f.Log.After(self.Term, after.Index, last)
+	if err != nil {
+		return nil, err
+	}
+	m.After = after
+	for _, e := range entries {
+		plain, err := proto.Marshal(e)
+		if err != nil {
+			return nil, err
+		}
+		m.Entries = append(m.Entries, &api.TailEntry{Term: e.GetTerm(), Sealed: f.sealer.seal(plain, self.At(e.GetTerm(), e.GetIndex()), 0)})
+	}
+	return m, nil
+}
+
+// sendState returns the entry that the state reflects.
+func (f *feeder) sendState(ctx context.Context) (base *api.TailPoint, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := f.rebases.Rebase(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var out *bufio.Writer
+	err = f.Log.ExportTo(func(term, index uint64) (io.Writer, error) {
+		if _, err := f.Log.Committed(f.office.self.Term); err != nil { // or the state may be a later leader's
+			return nil, err
+		}
+		base = f.office.self.At(term, index)
+		out = bufio.NewWriterSize(&stateWriter{stream: stream, sealer: f.sealer, base: base}, piece)
+		return out, stream.Send(&api.TailPart{Standing: &api.TailStanding{Leader: f.office.self, Base: base}})
+	})
+	if err == nil {
+		err = out.Flush()
+	}
+	if err == nil {
+		err = stream.Send(&api.TailPart{End: true})
+	}
+	if err != nil && !errors.Is(err, io.EOF) { // which means that the answer says why
+		return nil, err
+	}
+	_, refusal := stream.CloseAndReceive()
+	return base, errors.Join(refusal, err)
+}
+
+type stateWriter struct {
+	stream *connect.ClientStreamForClientSimple[api.TailPart, api.TailAck]
+	sealer sealer
+	base   *api.TailPoint
+	pieces int
+}
+
+func (w *stateWriter) Write(p []byte) (written int, err error) {
+	for ; written < len(p) && err == nil; written = min(len(p), written+piece) {
+		w.pieces++
+		err = w.stream.Send(&api.TailPart{State: w.sealer.seal(p[written:min(len(p), written+piece)], w.base, w.pieces)})
+	}
+	return written, err
+}

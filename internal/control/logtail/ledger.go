@@ -1,0 +1,107 @@
+// Package logtail has the stores keep the matchmakers' log, so that a restore forgets nothing that anybody was told.
+//
+// The leader sends each entry to three stores as it sends it to the members, and from time to time its state, which bounds
+// what they keep. An answer leaves only once the stores have every entry that it can reflect. A restore then takes the
+// furthest log that any store has, as an election would, and its group claims the stores before it says a word.
+//
+// The decisions are in office.go and choose.go, with no clock or socket. Package tail is the stores' end.
+package logtail
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/replica"
+)
+
+// Tag is the machine's tag in the log and the prefix of its key.
+const Tag = 't'
+
+const (
+	ledgerKey = string(Tag) + "ledger"
+	// reignsKept is how many elections a disk may have missed, or held by itself, for the stores to still tell its history from theirs.
+	reignsKept = 1024
+)
+
+// A Machine holds the Ledger.
+type Machine struct{ current atomic.Pointer[Ledger] }
+
+// Ledger returns the current one, which the caller must not change. It is nil or empty until the grid keeps a tail.
+func (m *Machine) Ledger() *Ledger { return m.current.Load() }
+
+// Restore implements replica.Machine.
+func (m *Machine) Restore(r pebble.Reader) error {
+	l := new(Ledger)
+	_, err := record.Get(r, record.Key(ledgerKey), l)
+	m.current.Store(l)
+	return err
+}
+
+// Apply implements replica.Machine.
+func (m *Machine) Apply(b *pebble.Batch, _ time.Time, cmd []byte) (any, error) {
+	c := new(Command)
+	if err := proto.Unmarshal(cmd, c); err != nil || c.Kind == nil {
+		return nil, errors.Join(errors.New("the log has a command about its tail that this build does not know: upgrade tess"), err)
+	}
+	next := m.Ledger().after(c)
+	m.current.Store(next)
+	tx := record.Txn{Batch: b}
+	tx.Put(record.Key(ledgerKey), next)
+	return nil, tx.Err()
+}
+
+func (l *Ledger) after(c *Command) *Ledger {
+	next := &Ledger{Epoch: l.GetEpoch(), Required: l.GetRequired(), Reigns: l.GetReigns(), Succession: l.GetSuccession()}
+	switch kind := c.Kind.(type) {
+	case *Command_Begin:
+		next.Reigns = append(slices.Clone(next.Reigns[max(len(next.Reigns)+1-reignsKept, 0):]), kind.Begin)
+	case *Command_Require:
+		next.Required = true
+	case *Command_Succeeded:
+		next.Succession = nil
+	case *Command_Found:
+		return kind.Found
+	}
+	return next
+}
+
+func (c *Command) logged() replica.Command {
+	data, _ := proto.Marshal(c) // its only text is stores' names, which have come in a message
+	return replica.Command{Tag: Tag, Data: data}
+}
+
+// Founding returns the command with which a new grid keeps a tail from the start.
+func Founding() replica.Command { return (&Ledger{Required: true}).Founding() }
+
+// Founding returns the command that makes l the ledger of a new group.
+func (l *Ledger) Founding() replica.Command { return (&Command{Kind: &Command_Found{l}}).logged() }
+
+func (l *Ledger) lastTerm() uint64 {
+	if n := len(l.GetReigns()); n > 0 {
+		return l.Reigns[n-1].Term
+	}
+	return 0
+}
+
+// lacks reports whether a point that a leader of this group has called committed is not in the past of this ledger, whose
+// newest entry is own. Two histories of one group may have the same terms and indexes, but not the same runs.
+func (l *Ledger) lacks(p, own *api.TailPoint) bool {
+	reigns := l.GetReigns()
+	i := slices.IndexFunc(reigns, func(r *Reign) bool { return r.Term >= p.Term })
+	switch {
+	case i == 0 && reigns[0].Term > p.Term && len(reigns) == reignsKept:
+		return p.Index >= reigns[0].Index
+	case i < 0 || reigns[i].Term != p.Term || reigns[i].Run != p.Run:
+		return true
+	case i+1 < len(reigns):
+		return p.Index >= reigns[i+1].Index
+	}
+	return p.Index > own.Index
+}

@@ -1,0 +1,235 @@
+package logtail
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+)
+
+const (
+	// keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
+	keepers = 3
+	// secondWait is how long an entry waits for a second store before one is enough. A restore hears every store, so no answer rests on this.
+	secondWait = 2 * time.Second
+)
+
+// The reasons for which a leader does not claim a store.
+var (
+	errOtherHistory = errors.New("it has followed matchmakers with another history than these")
+	errRestored     = errors.New("it follows matchmakers that were restored since. Stop these, and start them with empty folders")
+	errOtherLeader  = errors.New("other matchmakers have claimed it")
+	errOvertaken    = errors.New("the grid has gone on since this restore. Stop all matchmakers, and restore again")
+	errUntried      = errors.New("it has not answered yet")
+)
+
+// An office is what one leader knows of the stores, and decides from that. It is not safe for concurrent use.
+type office struct {
+	self   *api.TailPoint
+	ledger *Ledger
+	// doubted says that the group is so small that all its disks may be old. Only the stores can tell.
+	doubted bool
+	stores  map[string]*store
+
+	held uint64 // as far as may be told
+
+	alone     bool   // one store is enough
+	goal      uint64 // which a second store is to reach,
+	goalSince time.Time
+}
+
+type store struct {
+	node     *api.Node
+	trouble  error // why it is not claimed
+	approved bool  // it has had nothing against this leader
+	fenced   bool  // it has been claimed at some time
+	resumes  bool  // the leader's log has what it lacks
+	chosen   bool
+	held     uint64 // 0 unless it has acknowledged entries since it was claimed
+}
+
+func newOffice(self *api.TailPoint, ledger *Ledger, doubted bool) *office {
+	return &office{self: self, ledger: ledger, doubted: doubted, stores: map[string]*store{}}
+}
+
+// list takes the stores of the directory.
+func (o *office) list(nodes []*api.Node) {
+	old := o.stores
+	o.stores = map[string]*store{}
+	for _, n := range nodes {
+		o.stores[n.Name] = cmp.Or(old[n.Name], &store{trouble: errUntried})
+		o.stores[n.Name].node = n
+	}
+	o.choose()
+}
+
+// store returns a stand-in for one that has been removed.
+func (o *office) store(name string) *store { return cmp.Or(o.stores[name], new(store)) }
+
+func (o *office) count(counts func(*store) bool) (n int) {
+	for _, s := range o.stores {
+		if counts(s) {
+			n++
+		}
+	}
+	return n
+}
+
+// judge says why a store must not be claimed, if so. committed is the leader's index from after the store spoke.
+func (o *office) judge(name string, s *api.TailStanding, committed uint64) error {
+	switch succession := o.ledger.GetSuccession(); {
+	case s.Committed.CompareGroup(o.self) > 0:
+		return errRestored
+	case succession != nil && slices.Contains(succession.Stores, name) && s.Last.Compare(succession.Of) > 0:
+		return errOvertaken
+	case s.Committed.CompareGroup(o.self) == 0 && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed)):
+		return errOtherHistory
+	case s.Leader.Compare(o.self) > 0, s.Leader.Compare(o.self) == 0 && s.Leader.Run != o.self.Run:
+		return errOtherLeader
+	}
+	o.store(name).approved = true
+	return nil
+}
+
+// awaited names the stores of the succession that fail a test. One that has been removed is not waited for.
+func (o *office) awaited(passes func(*store) bool) []string {
+	return slices.DeleteFunc(slices.Clone(o.ledger.GetSuccession().GetStores()), func(name string) bool { return o.stores[name] == nil || passes(o.stores[name]) })
+}
+
+// mayClaim reports whether enough stores have been judged. A claim shuts out other leaders, which one that will never serve should not do.
+func (o *office) mayClaim() bool {
+	approved := func(s *store) bool { return s.approved }
+	return len(o.awaited(approved)) == 0 && (!o.doubted || 2*o.count(approved) >= len(o.stores))
+}
+
+// claimed notes that a store now takes no earlier leader's entries.
+func (o *office) claimed(name string, resumes bool) {
+	s := o.store(name)
+	s.trouble, s.fenced, s.resumes = nil, true, resumes
+	o.choose()
+}
+
+// maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
+func (o *office) maySucceed() bool {
+	return o.ledger.GetSuccession() != nil && len(o.awaited(func(s *store) bool { return s.fenced })) == 0
+}
+
+// lost notes that a store's claim has failed or ended.
+func (o *office) lost(name string, why error) {
+	s := o.store(name)
+	s.trouble, s.held = why, 0
+	s.approved = s.approved && !objects(why)
+	o.choose()
+}
+
+func objects(why error) bool {
+	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken}, func(e error) bool { return errors.Is(why, e) })
+}
+
+// choose picks the keepers: at different sites, and otherwise those that need no state to be sent.
+func (o *office) choose() {
+	var left []*store
+	for _, s := range o.stores {
+		if s.trouble == nil {
+			left = append(left, s)
+		} else {
+			s.chosen = false
+		}
+	}
+	sites := map[string]bool{}
+	rank := func(s *store) (rank int) {
+		for _, worse := range []bool{s.node.Draining, sites[s.node.Site], s.held == 0 && !s.resumes, !s.chosen, s.node.Region != ""} {
+			if rank *= 2; worse {
+				rank++
+			}
+		}
+		return rank
+	}
+	for n := 0; len(left) > 0; n++ {
+		best := slices.MinFunc(left, func(a, b *store) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.node.Name, b.node.Name)) })
+		best.chosen, sites[best.node.Site] = n < keepers, best.node.Site != ""
+		left = slices.DeleteFunc(left, func(s *store) bool { return s == best })
+	}
+}
+
+// keeps reports whether a store is to be sent entries. One that is no longer chosen goes on until its successor has begun.
+func (o *office) keeps(name string) bool {
+	s := o.store(name)
+	return o.ledger.GetSuccession() == nil && (s.chosen || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
+}
+
+// resume returns the entry after which a store is to be sent the log, or nil if it needs the state. holds asks the leader's log.
+func (o *office) resume(s *api.TailStanding, holds func(term, index uint64) bool) *api.TailPoint {
+	for _, p := range []*api.TailPoint{s.Last, s.Certain} {
+		if p.CompareGroup(o.self) == 0 && holds(p.Term, p.Index) {
+			return p
+		}
+	}
+	return nil
+}
+
+// acked notes how far a store has this leader's log.
+func (o *office) acked(name string, held uint64) { o.store(name).held = held }
+
+// advance returns how far the log may be told.
+func (o *office) advance(now time.Time) uint64 {
+	var first, second uint64
+	for _, s := range o.stores {
+		if errors.Is(s.trouble, errRestored) {
+			return o.held
+		}
+		first, second = max(first, s.held), max(second, min(first, s.held))
+	}
+	switch {
+	case second >= o.goal:
+		o.alone = o.alone && second == 0
+		o.goal, o.goalSince = first, now
+	case now.Sub(o.goalSince) >= secondWait:
+		o.alone, o.goal, o.goalSince = true, first, now
+	}
+	if o.alone || len(o.stores) == 1 {
+		second = first
+	}
+	o.held = max(o.held, second)
+	return o.held
+}
+
+// keeping reports whether as many stores keep the log as should.
+func (o *office) keeping() bool {
+	return o.count(func(s *store) bool { return s.held > 0 }) >= min(2, len(o.stores))
+}
+
+// stalled says why waiting for the stores is of no use at present, if so.
+func (o *office) stalled() error {
+	hopeful := func(s *store) bool { return s.trouble == nil || errors.Is(s.trouble, errUntried) }
+	switch {
+	case len(o.stores) == 0:
+		return errors.New("no store has joined, and the matchmakers confirm nothing until one has a copy")
+	case o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0:
+		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
+	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
+		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
+	case o.count(hopeful) == 0, o.doubted && 2*o.count(func(s *store) bool { return s.approved || hopeful(s) }) < len(o.stores):
+		return fmt.Errorf("the matchmakers confirm nothing until a store has a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
+	}
+	return nil
+}
+
+func failed(why error) bool { return why != nil && !errors.Is(why, errUntried) }
+
+// troubles gives the first few that pass a test.
+func (o *office) troubles(shown func(error) bool) string {
+	const most = 5
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(o.stores)) {
+		if why := o.stores[name].trouble; shown(why) && len(lines) < most {
+			lines = append(lines, fmt.Sprintf("%s: %v", name, why))
+		}
+	}
+	return strings.Join(lines, "; ")
+}

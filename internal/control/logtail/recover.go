@@ -1,0 +1,309 @@
+package logtail
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// Options say which stores a restore asks.
+type Options struct {
+	Addresses  []string      // of stores that the backup may not know; any one names the rest
+	Without    []string      // the names of stores that are not waited for, nor believed
+	BackupOnly bool          // go back to the backup, whatever the stores have
+	Patience   time.Duration // how long to wait for a store
+	Proxy      string
+}
+
+// A State is the matchmakers' at some entry.
+type State struct {
+	File     string // a backup of it
+	At       replica.Mark
+	Ledger   *Ledger
+	Registry *registry.State
+}
+
+func (s *State) source() source {
+	return source{at: &api.TailPoint{Epoch: s.Ledger.GetEpoch(), Group: s.At.Group, Term: s.At.Term, Index: s.At.Index}, ledger: s.Ledger}
+}
+
+// Replay applies runs of entries to a state.
+type Replay func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error]) (*State, error)
+
+// Recovered is what a new group is to begin with.
+type Recovered struct {
+	*State
+	From string // the store that it came from; empty for the backup
+	// Whole says that the state has all that anybody was told. Otherwise the grid may have gone further, and its numbers must be skipped.
+	Whole          bool
+	Successor      *Ledger
+	DirectoryEpoch uint64 // the highest that a store knew
+}
+
+// Recover finds the furthest state that the stores have of a backup's grid. It changes nothing on them.
+func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Recovered, error) {
+	v, err := newSurvey(backup.Registry, o)
+	if err != nil {
+		return nil, err
+	}
+	defer v.transport.CloseIdleConnections()
+	r := &Recovered{State: backup}
+	if o.BackupOnly {
+		v.ask(ctx)
+	}
+	// The log can name a store that none of those heard had heard of.
+	for asked := o.BackupOnly; !asked; asked = len(v.silent()) == 0 {
+		if err := v.hearAll(ctx); err != nil {
+			return nil, err
+		}
+		if r, err = v.take(ctx, backup, replay); err != nil {
+			return nil, err
+		}
+		v.learn(r.Registry.GetDirectory())
+	}
+	unheard := o.BackupOnly || slices.ContainsFunc(v.stores(), func(n *api.Node) bool { return slices.Contains(o.Without, n.Name) })
+	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
+		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
+	}
+	r.Whole, r.DirectoryEpoch = !unheard && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
+	var floor uint64
+	if unheard { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
+		floor = uint64(max(time.Now().Unix(), 0))
+	}
+	r.Successor = r.source().successor(v.heard, floor)
+	if o.BackupOnly {
+		r.Successor.Succession = nil
+	}
+	return r, nil
+}
+
+// A survey asks the stores what they have.
+type survey struct {
+	Options
+	transport *http.Transport
+	pass      string
+	sealer    sealer
+
+	directory *api.Directory               // the newest
+	heard     map[string]*api.TailStanding // by name; nil from a store that keeps no tail
+	at        map[string]string            // the address at which each was heard
+	answers   map[string]error             // by address
+}
+
+func newSurvey(grid *registry.State, o Options) (*survey, error) {
+	if grid.GetDirectory() == nil {
+		return nil, errors.New("the backup describes no grid")
+	}
+	dialer, err := dial.New(grid.CaCertificate, o.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	pass, err := auth.CA{Key: grid.CaKey}.Pass()
+	return &survey{
+		Options: o, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, sealer: grid.CaKey, directory: grid.Directory,
+		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{},
+	}, err
+}
+
+func (v *survey) client(address string) api.TailClient {
+	return tailClient(v.transport, address, func() string { return v.pass })
+}
+
+func (v *survey) stores() []*api.Node { return v.directory.Servers(api.Role_ROLE_STORE, "") }
+
+func (v *survey) learn(d *api.Directory) {
+	if d.GetEpoch() > v.directory.GetEpoch() {
+		v.directory = d
+	}
+}
+
+// silent lists the stores that are still waited for. Those that the operator gave have no name.
+func (v *survey) silent() []*api.Node {
+	nodes := v.stores()
+	for _, address := range v.Addresses {
+		if err, asked := v.answers[address]; err != nil || !asked {
+			nodes = append(nodes, &api.Node{Address: address})
+		}
+	}
+	return slices.DeleteFunc(nodes, func(n *api.Node) bool { return v.at[n.Name] != "" || slices.Contains(v.Without, n.Name) })
+}
+
+// ask calls each silent store once.
+func (v *survey) ask(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, max(v.Patience, silence))
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	for _, n := range v.silent() {
+		calls.Go(func() {
+			standing, err := v.client(n.Address).Look(ctx, new(api.TailRequest))
+			mu.Lock()
+			defer mu.Unlock()
+			name := standing.GetName()
+			if connect.CodeOf(err) == connect.CodeUnimplemented {
+				name, err = n.Name, nil
+			}
+			if v.answers[n.Address] = err; err == nil && name != "" && !slices.Contains(v.Without, name) {
+				v.heard[name], v.at[name] = standing, n.Address
+				v.learn(standing.GetDirectory())
+			}
+		})
+	}
+	calls.Wait()
+}
+
+func (v *survey) hearAll(ctx context.Context) error {
+	if len(v.stores())+len(v.Addresses) == 0 {
+		return errors.New("the backup is from before any store had joined. Give a store's address with --store, or --backup-only if the grid never had one")
+	}
+	unasked := func(n *api.Node) bool { _, asked := v.answers[n.Address]; return !asked }
+	for began, failures := time.Now(), 0; len(v.silent()) > 0; failures++ {
+		if !slices.ContainsFunc(v.silent(), unasked) {
+			if time.Since(began) > v.Patience {
+				return v.silence()
+			}
+			if err := dial.Pause(ctx, failures, time.Second); err != nil {
+				return err
+			}
+		}
+		v.ask(ctx)
+	}
+	return nil
+}
+
+func (v *survey) silence() error {
+	var lines []string
+	for _, n := range v.silent() {
+		lines = append(lines, fmt.Sprintf("  %s at %s: %v", cmp.Or(n.Name, "the store"), n.Address, cmp.Or(v.answers[n.Address], errors.New("another store answers there"))))
+	}
+	return fmt.Errorf("any store may have the newest of what users were told, and these do not answer:\n%s\n"+
+		"Start them, which needs no matchmaker. Give --store ADDRESS if they have moved, or --without NAME for each that is lost", strings.Join(lines, "\n"))
+}
+
+// take returns the furthest state of those that have been heard.
+func (v *survey) take(ctx context.Context, backup *State, replay Replay) (*Recovered, error) {
+	names := furthest(v.heard)
+	if len(names) == 0 || backup.source().outruns(v.heard[names[0]]) {
+		return &Recovered{State: backup}, nil
+	}
+	failures := map[string]error{}
+	for _, name := range names {
+		state, err := v.fetch(ctx, name, replay)
+		if err == nil {
+			return &Recovered{State: state, From: name}, nil
+		}
+		failures[name] = fmt.Errorf("replay the log that %s has: %w", name, err)
+	}
+	return nil, errors.Join(append(slices.Collect(maps.Values(failures)),
+		errors.New("try again, give --without NAME to do without such a store, or --backup-only to go back to the backup"))...)
+}
+
+func (v *survey) fetch(ctx context.Context, name string, replay Replay) (*State, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stuck := liveness.Watch(cancel, liveness.Limit{After: time.Minute, Err: liveness.ErrSilent})
+	defer stuck.Stop()
+	stream, err := v.client(v.at[name]).Fetch(ctx, new(api.TailRequest))
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	in := &fetched{sealer: v.sealer, next: func() (*api.TailPart, error) {
+		stuck.Resume()
+		defer stuck.Pause()
+		if !stream.Receive() {
+			return nil, cmp.Or(stuck.Err(), stream.Err(), io.ErrUnexpectedEOF)
+		}
+		return stream.Msg(), nil
+	}}
+	head, err := in.next()
+	if err != nil {
+		return nil, err
+	}
+	if in.standing = head.GetStanding(); in.standing.GetLast().Compare(v.heard[name].Last) < 0 {
+		return nil, errors.New("it has less than it had a moment ago")
+	}
+	v.heard[name] = in.standing // which is further, if the grid still runs
+	return replay(in, in.entries)
+}
+
+// fetched is a store's state, as a reader, and then its entries.
+type fetched struct {
+	sealer   sealer
+	next     func() (*api.TailPart, error)
+	standing *api.TailStanding
+
+	pieces int
+	piece  []byte
+	ended  bool
+}
+
+func (f *fetched) Read(p []byte) (int, error) {
+	for len(f.piece) == 0 {
+		if f.ended {
+			return 0, io.EOF
+		}
+		part, err := f.next()
+		if f.ended = part.GetEnd(); err == nil && !f.ended {
+			f.pieces++
+			f.piece, err = f.sealer.open(part.State, f.standing.Base, f.pieces)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, f.piece)
+	f.piece = f.piece[n:]
+	return n, nil
+}
+
+func (f *fetched) entries(yield func([]*replica.Entry, error) bool) {
+	_, err := io.Copy(io.Discard, f) // the state's reader stops before its end is marked
+	for index := f.standing.Base.GetIndex(); err == nil && index < f.standing.Last.GetIndex(); {
+		var run []*replica.Entry
+		if run, err = f.run(index); err == nil && !yield(run, nil) {
+			return
+		}
+		index += uint64(len(run))
+	}
+	if err != nil {
+		yield(nil, err)
+	}
+}
+
+// run reads the next entries after an index.
+func (f *fetched) run(index uint64) (run []*replica.Entry, err error) {
+	part, err := f.next()
+	if len(part.GetEntries()) == 0 {
+		return nil, cmp.Or(err, errUnsealed)
+	}
+	for _, sealed := range part.Entries {
+		index++
+		plain, err := f.sealer.open(sealed.Sealed, f.standing.Base.At(sealed.Term, index), 0)
+		e := new(replica.Entry)
+		if err = cmp.Or(err, proto.Unmarshal(plain, e)); err != nil {
+			return nil, fmt.Errorf("entry %d: %w", index, err)
+		}
+		run = append(run, e)
+	}
+	return run, nil
+}

@@ -1,0 +1,244 @@
+package logtail
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/tail"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
+)
+
+const (
+	// silence is how long a store may ignore pings.
+	silence = 3 * dial.MatchmakerSilence
+	// longestWait bounds an answer's wait for stores that are at work, so that its caller learns what for.
+	longestWait = 10 * time.Second
+	// review is how often the leader looks at what changes by itself: the time, the directory and the ledger.
+	review = 50 * time.Millisecond
+)
+
+var errSlow = errors.New("the matchmakers confirm nothing until the stores have a copy, and those are behind")
+
+// Config names the parts of the matchmaker that a Service uses.
+type Config struct {
+	Node     *node.Node
+	Log      *replica.Replica
+	Machine  *Machine
+	Registry *registry.Machine
+	// Upgrade returns once no member that lacks the Machine can ever lead, or with ctx's error.
+	Upgrade func(ctx context.Context) error
+}
+
+// A Service sends the log to the stores while Lead runs, and tells what they have.
+type Service struct {
+	Config
+	// States have connections of their own, so that entries do not wait behind them.
+	entries, states *http.Transport
+
+	mu      sync.Mutex
+	office  *office       // nil unless this member leads
+	changed chan struct{} // closed and replaced when the office has anything new to say
+}
+
+// New returns a Service, which the caller closes.
+func New(cfg Config) *Service {
+	dial := func() *http.Transport { return cfg.Node.Dialer.Control(api.Role_ROLE_STORE, silence) }
+	return &Service{Config: cfg, entries: dial(), states: dial(), changed: make(chan struct{})}
+}
+
+// Close ends the connections.
+func (s *Service) Close() {
+	s.entries.CloseIdleConnections()
+	s.states.CloseIdleConnections()
+}
+
+// Transport is what entries travel on. A member that keeps it connected needs no handshakes when it comes to lead.
+func (s *Service) Transport() http.RoundTripper { return s.entries }
+
+// update runs fn on an office, and wakes those that wait for it.
+func (s *Service) update(o *office, fn func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o.ledger = s.Machine.Ledger()
+	fn()
+	o.advance(time.Now())
+	s.wake()
+}
+
+// acked is update for what happens with every entry, and matters to others only if more may be told.
+func (s *Service) acked(o *office, store string, held uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o.acked(store, held)
+	if before := o.held; o.advance(time.Now()) > before {
+		s.wake()
+	}
+}
+
+func (s *Service) wake() {
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// until waits for a condition, which is tested under the lock.
+func (s *Service) until(ctx context.Context, holds func() bool) error {
+	for {
+		s.mu.Lock()
+		done, changed := holds(), s.changed
+		s.mu.Unlock()
+		if done {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// Await returns once the stores have all that the caller can have read from the machines so far. After an error, none of that may be told.
+func (s *Service) Await(ctx context.Context) error {
+	if !s.Machine.Ledger().GetRequired() {
+		return nil
+	}
+	term := s.Log.Mark().Term
+	committed, err := s.Log.Committed(term)
+	if err != nil || term == 0 {
+		return replica.ErrNotLeader
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, longestWait, errSlow)
+	defer cancel()
+	waited := s.until(ctx, func() bool {
+		if o := s.office; o == nil || o.self.Term != term {
+			_, err = s.Log.Committed(term)
+			return err != nil
+		} else if o.held >= committed {
+			return true
+		}
+		err = s.office.stalled()
+		return err != nil
+	})
+	return errors.Join(waited, err)
+}
+
+// Stalled says why nothing that is logged now could be told, if that is known.
+func (s *Service) Stalled() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.office
+	if o == nil || !o.ledger.GetRequired() || o.stalled() == nil {
+		return nil
+	}
+	if committed, err := s.Log.Committed(o.self.Term); err != nil || o.held >= committed {
+		return nil
+	}
+	return o.stalled()
+}
+
+// Problems lists what `tess grid` is to say. behind is that too few stores have the log, which passes by itself if they are up.
+func (s *Service) Problems() (problems []string, behind string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	o := s.office
+	if o == nil || !o.ledger.GetRequired() {
+		return nil, ""
+	}
+	if err := o.stalled(); err != nil {
+		return []string{err.Error()}, ""
+	}
+	if objections := o.troubles(objects); objections != "" {
+		problems = []string{fmt.Sprintf("%s. If these matchmakers are the right ones, stop such a store and delete %q and %q in its folder",
+			objections, tail.Folder, node.HistoryFile)}
+	}
+	if !o.keeping() {
+		behind = "fewer than two stores have the matchmakers' log so far"
+		if why := o.troubles(failed); why != "" {
+			behind += ": " + why
+		}
+	}
+	return problems, behind
+}
+
+// Lead serves until ctx, which must end with this member's leadership, does.
+func (s *Service) Lead(ctx context.Context) {
+	mark := s.Log.Mark()
+	reign := &Reign{Term: mark.Term, Run: mark.Run, Index: s.Log.FirstAfter(s.Machine.Ledger().lastTerm())}
+	if s.Upgrade(ctx) != nil || s.propose(ctx, &Command{Kind: &Command_Begin{reign}}) != nil {
+		return
+	}
+	state, ledger := s.Registry.State(), s.Machine.Ledger()
+	pass, err := auth.CA{Key: state.GetCaKey()}.Pass()
+	if err != nil {
+		s.Node.Log.Error("cannot send the log to the stores", "error", err)
+		return
+	}
+	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer s.update(o, func() { s.office = nil })
+	type route struct{ name, address string }
+	stops := map[route]context.CancelFunc{}
+	var listed *api.Directory
+	for ticker := time.NewTicker(review); ; {
+		var next *Command
+		d := s.Registry.State().GetDirectory()
+		s.update(o, func() {
+			if s.office = o; d != listed {
+				o.list(d.Servers(api.Role_ROLE_STORE, ""))
+			}
+			o.doubted = o.doubted && s.Log.Small()
+			if o.maySucceed() {
+				next = &Command{Kind: &Command_Succeeded{true}}
+			} else if !o.ledger.Required && o.keeping() {
+				next = &Command{Kind: &Command_Require{true}}
+			}
+		})
+		if d != listed {
+			listed = d
+			for to, stop := range stops {
+				if d.Node(to.name).GetAddress() != to.address {
+					stop()
+					delete(stops, to)
+				}
+			}
+			for _, n := range d.Servers(api.Role_ROLE_STORE, "") {
+				if to := (route{n.Name, n.Address}); stops[to] == nil {
+					var running context.Context
+					running, stops[to] = context.WithCancel(ctx)
+					sessions.Go(func() { newFeeder(s, o, n, pass, state.GetCaKey()).run(running) })
+				}
+			}
+		}
+		if next != nil && s.propose(ctx, next) == nil {
+			s.update(o, func() {})
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// propose fails only when ctx has ended.
+func (s *Service) propose(ctx context.Context, c *Command) error {
+	cmd := c.logged()
+	for failures := 1; ; failures++ {
+		if _, err := s.Log.Propose(ctx, cmd.Tag, cmd.Data); err == nil {
+			return nil
+		}
+		if err := dial.Pause(ctx, failures, time.Second); err != nil {
+			return err
+		}
+	}
+}
