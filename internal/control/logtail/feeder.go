@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -95,7 +94,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	defer stream.CloseResponse()
+	defer stream.CloseResponse()                                             //nolint:errcheck // Receive has said why it ended
 	defer context.AfterFunc(ctx, func() { _ = stream.CloseRequest() })()     // or a Receive outlasts ctx
 	_ = stream.Send(&api.TailAppend{Leader: f.office.self, Claim: standing}) // Receive says why it failed
 	if _, err := stream.Receive(); err != nil {
@@ -155,7 +154,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 	for wasKeeper := false; ; {
 		grown := f.Log.Grown()
 		f.mu.Lock()
-		keeps, succeeding := f.office.keeps(f.name), f.office.ledger.GetSuccession() != nil
+		keeps, inOffice := f.office.keeps(f.name), f.office.inOffice()
 		f.mu.Unlock()
 		// Acknowledgements from before the last state may still ask for one.
 		if keeps && rebased == nil && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
@@ -177,7 +176,7 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 			return err
 		}
 		wait := heartbeat
-		if succeeding { // a point that is committed would tell the old group that it has been replaced
+		if !inOffice { // a committed point would set the store against any other history
 			m.Committed = nil
 		} else if m.Committed.Index > told && keeps {
 			wait = keeperLag
@@ -215,18 +214,14 @@ func alreadyGrown() <-chan struct{} {
 
 // next makes a message with the entries that follow after, if the store is to have any.
 func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
-	self, last := f.office.self, uint64(math.MaxUint64)
+	self, small := f.office.self, f.Log.Small() // first, so that the entry by which the group has grown is among the committed
 	committed, err := f.Log.Committed(self.Term)
 	m := &api.TailAppend{Leader: self, Committed: self.At(self.Term, committed)}
 	m.Committed.Run = self.Run
 	if err != nil || !keeps || after == nil {
 		return m, err
 	}
-	// A small group's disks may all be put back. Its next leader would then take a told entry for one that was never committed, and overwrite it.
-	if f.Log.Small() {
-		last = committed
-	}
-	entries, err := f.Log.After(self.Term, after.Index, last)
+	entries, err := f.Log.After(self.Term, after.Index, limit(small, committed))
 	if err != nil {
 		return nil, err
 	}

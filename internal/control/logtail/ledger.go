@@ -90,7 +90,7 @@ func (l *Ledger) lastTerm() uint64 {
 	return 0
 }
 
-// lacks reports whether a point that a leader of this group has called committed is not in the past of this ledger, whose
+// lacks reports whether a point that a leader of this group has called committed may not be in the past of this ledger, whose
 // newest entry is own. Two histories of one group may have the same terms and indexes, but not the same runs.
 func (l *Ledger) lacks(p, own *api.TailPoint) bool {
 	reigns := l.GetReigns()
@@ -103,5 +103,5 @@ func (l *Ledger) lacks(p, own *api.TailPoint) bool {
 	case i+1 < len(reigns):
 		return p.Index >= reigns[i+1].Index
 	}
-	return p.Index > own.Index
+	return p.Index > own.Index || p.Term != own.Term // a later term with no reign yet may have begun anywhere
 }

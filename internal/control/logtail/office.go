@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -104,7 +105,12 @@ func (o *office) awaited(passes func(*store) bool) []string {
 // mayClaim reports whether enough stores have been judged. A claim shuts out other leaders, which one that will never serve should not do.
 func (o *office) mayClaim() bool {
 	approved := func(s *store) bool { return s.approved }
-	return len(o.awaited(approved)) == 0 && (!o.doubted || 2*o.count(approved) >= len(o.stores))
+	return len(o.awaited(approved)) == 0 && !o.inDoubt(approved)
+}
+
+// inDoubt reports whether the stores that fail a test could include both that have an entry which an old disk lacks.
+func (o *office) inDoubt(passes func(*store) bool) bool {
+	return o.doubted && o.count(passes) < max(len(o.stores)-1, 1)
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
@@ -117,6 +123,11 @@ func (o *office) claimed(name string, resumes bool) {
 // maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
 func (o *office) maySucceed() bool {
 	return o.ledger.GetSuccession() != nil && len(o.awaited(func(s *store) bool { return s.fenced })) == 0
+}
+
+// inOffice reports whether no other history can still count on the stores. Until then they are sent nothing but claims.
+func (o *office) inOffice() bool {
+	return o.ledger.GetSuccession() == nil && !o.inDoubt(func(s *store) bool { return s.fenced })
 }
 
 // lost notes that a store's claim has failed or ended.
@@ -160,7 +171,7 @@ func (o *office) choose() {
 // keeps reports whether a store is to be sent entries. One that is no longer chosen goes on until its successor has begun.
 func (o *office) keeps(name string) bool {
 	s := o.store(name)
-	return o.ledger.GetSuccession() == nil && (s.chosen || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
+	return o.inOffice() && (s.chosen || s.held > 0 && o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0)
 }
 
 // resume returns the entry after which a store is to be sent the log, or nil if it needs the state. holds asks the leader's log.
@@ -171,6 +182,15 @@ func (o *office) resume(s *api.TailStanding, holds func(term, index uint64) bool
 		}
 	}
 	return nil
+}
+
+// limit returns the last entry that may be sent. A small group's disks may all be put back, so its entries go out as committed ones:
+// its next leader would otherwise take a told entry that it lacks for one that nobody needs, and overwrite it.
+func limit(small bool, committed uint64) uint64 {
+	if small {
+		return committed
+	}
+	return math.MaxUint64
 }
 
 // acked notes how far a store has this leader's log.
@@ -214,8 +234,8 @@ func (o *office) stalled() error {
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
-	case o.count(hopeful) == 0, o.doubted && 2*o.count(func(s *store) bool { return s.approved || hopeful(s) }) < len(o.stores):
-		return fmt.Errorf("the matchmakers confirm nothing until a store has a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
+	case o.count(hopeful) == 0, o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
+		return fmt.Errorf("the matchmakers confirm nothing until the stores have a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
 	}
 	return nil
 }

@@ -1,0 +1,155 @@
+package logtail
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// mayLoseDisk reports whether the promise covers that now, and stops the matchmakers that an operator should have stopped by then.
+func (w *world) mayLoseDisk() bool {
+	if w.exposed || len(w.told) == 0 || slices.ContainsFunc(w.groups, func(g *group) bool { return g != w.real }) {
+		return false
+	}
+	if slices.ContainsFunc(w.real.leaders, func(l *leader) bool { return l.office != nil && l.office.alone }) {
+		return false
+	}
+	w.exposed, w.made = true, nil
+	return true
+}
+
+func (w *world) fault() {
+	s := pick(w.rand, w.stores)
+	var g *group
+	if len(w.groups) > 0 {
+		g = pick(w.rand, w.groups)
+	}
+	n := w.rand.IntN(20)
+	defer w.trace(fmt.Sprint("fault ", n, " at ", s.node.Name))
+	switch {
+	case n < 3 && g != nil:
+		w.elect(g)
+	case n < 4:
+		w.wait()
+	case n < 7: // a power cut loses nothing that was acknowledged
+		before := s.disk.Standing()
+		w.reboot(s, cutPower(s.fs))
+		after := s.disk.Standing()
+		if !proto.Equal(before.Leader, after.Leader) || !proto.Equal(before.Committed, after.Committed) || before.Last.Compare(after.Last) > 0 {
+			panic(fmt.Sprintf("a restart changed\n%v to\n%v", before, after))
+		}
+		s.down = !s.down && w.rand.IntN(2) == 0
+	case n < 9:
+		s.images, s.down = append(s.images, cutPower(s.fs)), false
+		if r := w.real; r.small {
+			w.images = append(w.images, &group{epoch: r.epoch, id: r.id, origin: r.origin, committed: r.committed, term: r.term, small: true})
+		}
+	case n < 11 && w.mayLoseDisk():
+		w.seen["a store's disk is old or empty"]++
+		w.reboot(s, cutPower(pick(w.rand, append(s.images, vfs.NewCrashableMem()))))
+	case n < 13 && g != nil:
+		w.backUp(g)
+	case n < 14 && g == w.real && len(g.leaders) > 0: // it grows, by an entry that it commits
+		l := g.leaders[len(g.leaders)-1]
+		l.log = append(l.log, w.entry(g.term, nil))
+		l.committed, g.small = uint64(len(l.log)), false
+		w.commitTo(g, l.log)
+	case n < 16 && len(w.images) > 0 && w.mayLoseDisk():
+		w.seen["a matchmaker's disk is early"]++
+		early := *w.images[max(w.rand.IntN(len(w.images)), w.rand.IntN(len(w.images)))]
+		w.real.stopped = w.real.stopped || w.real.small
+		w.groups = append(w.groups, &early)
+	case n < 17 && w.rand.IntN(3) == 0 && w.mayLoseDisk():
+		w.seen["a store is done without"]++
+		w.groups = []*group{w.restore(s)}
+	case n < 18: // a drill, or an operator who has not stopped all the old matchmakers
+		w.made = append(w.made, w.restore(nil))
+	case n < 19 && len(w.made) > 0:
+		w.groups, w.made = append(w.groups[max(len(w.groups)-2, 0):], w.made[len(w.made)-1]), w.made[:len(w.made)-1]
+	case w.rand.IntN(2) == 0 || g == nil:
+		w.groups = []*group{w.restore(nil)}
+	}
+}
+
+func (w *world) trace(event string) {
+	if os.Getenv("TESS_SIM_TRACE") == "" {
+		return
+	}
+	show := func(p *api.TailPoint) string {
+		return fmt.Sprintf("%d/%02x/%d/%d", p.GetEpoch(), p.GetGroup()%256, p.GetTerm(), p.GetIndex())
+	}
+	fmt.Printf("%s: told %d, exposed %t, groups", event, len(w.told), w.exposed)
+	for _, g := range w.groups {
+		fmt.Printf(" %s small %t;", show(&api.TailPoint{Epoch: g.epoch, Group: g.id, Term: g.term, Index: uint64(len(g.committed))}), g.small)
+	}
+	for _, store := range w.stores {
+		s := store.disk.Standing()
+		fmt.Printf("\n    leader %s committed %s last %s", show(s.Leader), show(s.Committed), show(s.Last))
+	}
+	fmt.Println()
+}
+
+func (w *world) run() {
+	calm := 10 * len(w.stores) << w.rand.IntN(4)
+	for range 60 {
+		for range w.rand.IntN(calm) {
+			w.work()
+		}
+		w.trace("calm")
+		w.fault()
+		w.restore(nil) // it changes nothing, and shows what one would find now
+	}
+	// However things stand, a restore gives a grid that serves.
+	for _, s := range w.stores {
+		s.down = false
+	}
+	last := w.restore(nil)
+	w.groups = []*group{last}
+	for range 100_000 {
+		if w.work(); w.real == last {
+			return
+		}
+	}
+	panic("the last restored group never serves")
+}
+
+// TESS_SIM_SEEDS=1-100000 runs others, and TESS_SIM_TRACE=1 shows each fault.
+func TestSeeds(t *testing.T) {
+	first, last := uint64(1), uint64(300)
+	if n, _ := fmt.Sscanf(os.Getenv("TESS_SIM_SEEDS"), "%d-%d", &first, &last); n == 1 {
+		last = first
+	}
+	seen := map[string]int{}
+	for seed := first; seed <= last; seed++ {
+		func() {
+			defer func() {
+				if p := recover(); p != nil {
+					t.Errorf("seed %d: %v", seed, p)
+				}
+			}()
+			w := newWorld(seed)
+			defer w.trace("end")
+			w.now = time.Unix(0, 0)
+			w.run()
+			for what, n := range w.seen {
+				seen[what] += n
+			}
+		}()
+	}
+	t.Log(seen)
+	for _, what := range []string{
+		"a restored group serves", "one store is enough", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
+		errOtherHistory.Error(), errRestored.Error(), errOtherLeader.Error(), errOvertaken.Error(),
+	} {
+		if seen[what] == 0 && last-first >= 100 {
+			t.Errorf("no seed came to this: %s", what)
+		}
+	}
+}
