@@ -90,6 +90,9 @@ type GetResult struct {
 // files of a job's earlier result would stay.
 func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
 	var result GetResult
+	if err := localpath.Check(dir); err != nil {
+		return result, err
+	}
 	dir = localpath.Clean(dir)
 	for _, pattern := range opts.Globs {
 		if err := glob.Check(pattern); err != nil {

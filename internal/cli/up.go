@@ -58,8 +58,8 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	return s, err
 }
 
-// isolation says why this machine cannot isolate the jobs of a grid in that folder, if it cannot.
-func isolation(grid string) (why string, err error) {
+// isolation says why this machine cannot isolate the jobs of a grid in that folder, if it cannot. It fails on mounts that every pilot would refuse.
+func isolation(grid string, mounts []string) (why string, err error) {
 	if err := os.MkdirAll(grid, 0o700); err != nil {
 		return "", err
 	}
@@ -68,7 +68,7 @@ func isolation(grid string) (why string, err error) {
 		return "", err
 	}
 	defer os.RemoveAll(dir)
-	host, err := sandbox.New(sandbox.Config{Dir: dir + "/cells"})
+	host, err := sandbox.New(sandbox.Config{Dir: dir + "/cells", Mounts: mounts, Private: dir, Hide: []string{grid}})
 	if err != nil {
 		return "", err
 	}
@@ -99,7 +99,7 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 			if err != nil {
 				return err
 			}
-			unisolated, err := isolation(dir)
+			unisolated, err := isolation(dir, shape.Mounts)
 			if err != nil {
 				return err
 			}

@@ -107,7 +107,7 @@ func (s Shape) spec(dir string) Spec {
 	}
 	pilotArgs := append([]string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}, shared...)
 	factory := map[string]any{"backend": "local", "max_pilots": FactoryPilots, "cycle": "1s", "pilot": map[string]any{
-		"cores": s.Slots, "memory": memory.String(), "idle": "10s", "notice": "5s", "args": append(shared, "--hide", dir),
+		"cores": s.Slots, "memory": memory.String(), "idle": "10s", "notice": "5s", "args": append(shared, "--dir", filepath.Join(dir, "scratch"), "--hide", dir),
 	}}
 	for i := range s.Regions {
 		region := fmt.Sprintf("r%d", i)

@@ -8,4 +8,4 @@
 
 **Tried.** A sandbox was used again, once its supervisor had covered whatever was new. That let a job read another pilot's files ([2202](2202-reused-sandbox-shows-pilot-beside.md)), and was undone.
 
-**Open.** `known-issues/2087-hung-disk-beside-piles-up-sandboxes.py`.
+**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.

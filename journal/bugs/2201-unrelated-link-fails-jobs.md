@@ -6,4 +6,6 @@
 
 **Cause.** The fix of 2082 spoils a run at the swap, though the old folder is whole.
 
-**Open.** `known-issues/2201-unrelated-link-fails-jobs.py`. No fix was built. To wait until the old folder has gone would commit a run that ends while it is half removed, and a wrong result is worse than lost time. With `--dir` and secrets outside the mount it does not happen.
+**At first.** No fix was built. To wait until the old folder has gone would commit a run that ends while it is half removed, and a wrong result is worse than lost time. With `--dir` and secrets outside the mount it does not happen.
+
+**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.

@@ -12,4 +12,6 @@
 
 **Cost.** Jobs that never read the file run again too.
 
-**Still open.** The deeper link: `known-issues/2205-deep-link-leads-nowhere.py`. No fix was built. To find such links takes a walk of the whole mount. To spoil a run at each removed folder misses a site that keeps `v1`, and fails sound work beside scratch folders (1986).
+**Left open at first.** The deeper link. No fix was built. To find such links takes a walk of the whole mount. To spoil a run at each removed folder misses a site that keeps `v1`, and fails sound work beside scratch folders (1986).
+
+**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.

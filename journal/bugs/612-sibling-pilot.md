@@ -8,8 +8,10 @@
 
 **Fix.** The folder that holds a pilot's `--dir` is rebuilt without the other pilots' folders, so later ones never appear, and so is each shown folder above it. An account's pilots on a machine also list their folders in a private folder in `/tmp`, and each sandbox covers all that are listed, wherever they lie.
 
-**Still open.** A pilot of the same account elsewhere in a mount, if it starts under a job that is already running, in a folder that had other files or cannot be rebuilt; or on another machine; or on a disk that was silent when the job began. A cover that is added later does not reach a mount namespace that the job has made. An attempt that needed no search failed: a work folder with a random name, inside one that its owner may not list. `ls` was refused, but a program of that account listed it from a user namespace of its own, which jobs must be able to make for Apptainer. Refusing every `--dir` inside a mount would stop the common layout of one mounted scratch disk.
+**Left open at first.** A pilot of the same account elsewhere in a mount, if it starts under a job that is already running, in a folder that had other files or cannot be rebuilt; or on another machine; or on a disk that was silent when the job began. A cover that is added later does not reach a mount namespace that the job has made. An attempt that needed no search failed: a work folder with a random name, inside one that its owner may not list. `ls` was refused, but a program of that account listed it from a user namespace of its own, which jobs must be able to make for Apptainer. Refusing every `--dir` inside a mount would stop the common layout of one mounted scratch disk.
 
-**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`, `TestAPilotFindsThoseBesideIt`, `TestAPilotFindsThoseElsewhereInAMount`, `TestAPilotThatStartsInANewFolderAboveStaysHidden`, `TestKnownPilotsStayHiddenAnywhereInAMount`. `known-issues/612-late-pilot-elsewhere.py` is expected to fail.
+**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`, `TestAPilotFindsThoseBesideIt`, `TestAPilotFindsThoseElsewhereInAMount`, `TestAPilotThatStartsInANewFolderAboveStaysHidden`, `TestKnownPilotsStayHiddenAnywhereInAMount`.
 
 **Cost.** As for any secret inside a mount. Each job lists the folder in `/tmp`, which stays there. Pilots of 0.5.0 are not in it.
+
+**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.

@@ -21,33 +21,24 @@ func newSite(t *testing.T, names ...string) string {
 }
 
 func TestAFolderThatIsReplacedUnderARunSpoilsIt(t *testing.T) {
-	for _, mount := range []string{"", "/calib"} {
-		t.Run("mount"+mount, func(t *testing.T) {
-			site := newSite(t, "token", "calib/a", "other/a", "notes", "new/a")
-			m := newMachine(t, func(box *sandbox.Config, _ *Config) {
-				box.Mounts, box.Hide = []string{site + mount}, []string{site + "/token"}
-			})
-			needsIsolation(m)
-			list := shell(pause + "test -e " + site + "/calib/b")
-			m.runDisturbed(list, Options{}, func(*Attempt) {
-				must(t, cmp.Or(os.RemoveAll(site+"/other"), os.Rename(site+"/token", site+"/notes"), os.WriteFile(site+"/calib/b", nil, 0o644)))
-			}).gives(nil)
-			m.runDisturbed(list, Options{}, func(*Attempt) {
-				must(t, cmp.Or(os.Rename(site+"/calib", site+"/old"), os.Rename(site+"/new", site+"/calib"), os.RemoveAll(site+"/old")))
-			}).ends(machineAtFault, "calib was replaced")
-			m.run(shell("ls " + site + "/calib")).gives(map[string]string{"stdout": "a\n"})
-		})
-	}
+	site := newSite(t, "calib/a", "other/a", "new/a")
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site + "/calib"} })
+	needsIsolation(m)
+	list := shell(pause + "test -e " + site + "/calib/b")
+	m.runDisturbed(list, Options{}, func(*Attempt) {
+		must(t, cmp.Or(os.RemoveAll(site+"/other"), os.WriteFile(site+"/calib/b", nil, 0o644)))
+	}).gives(nil)
+	m.runDisturbed(list, Options{}, func(*Attempt) {
+		must(t, cmp.Or(os.Rename(site+"/calib", site+"/old"), os.Rename(site+"/new", site+"/calib"), os.RemoveAll(site+"/old")))
+	}).ends(machineAtFault, "calib was replaced")
+	m.run(shell("ls " + site + "/calib")).gives(map[string]string{"stdout": "a\n"})
 }
 
 func TestAJobThatGetsNoSandboxIsNotBlamed(t *testing.T) {
-	site := newSite(t, "keys/token")
-	must(t, os.Chmod(site, 0o755))
-	m := newMachine(t, onTmpfs(t), func(box *sandbox.Config, _ *Config) {
-		box.Mounts, box.Hide = []string{site}, []string{site + "/keys/token"}
-	})
+	site, token := newSite(t, "token"), t.TempDir()+"/token"
+	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts, box.Hide = []string{site}, []string{token} })
 	needsIsolation(m)
-	must(t, cmp.Or(m.runner.cfg.Sandboxes.CheckMounts(nil), os.WriteFile(site+"/keys/README", nil, 0o644)))
+	must(t, os.Symlink(site+"/token", token))
 	o := m.run(shell("true"))
 	if o.ends(machineAtFault, "cannot keep"); o.GetFault() != api.Fault_FAULT_MACHINE {
 		t.Errorf("the fault is %v", o.GetFault())
@@ -55,7 +46,7 @@ func TestAJobThatGetsNoSandboxIsNotBlamed(t *testing.T) {
 }
 
 func TestALinkThatIsSwappedUnderARunSpoilsIt(t *testing.T) {
-	for _, mount := range []string{"", "/calib", "/calib/sub"} {
+	for _, mount := range []string{"/calib", "/calib/sub"} {
 		t.Run("mount"+mount, func(t *testing.T) {
 			site := newSite(t, "token", "v1/sub/a", "v2/sub/b", "1.log", "2.log", "keys.1/token", "keys.2/token")
 			point := func(name, to string) error {
@@ -63,7 +54,7 @@ func TestALinkThatIsSwappedUnderARunSpoilsIt(t *testing.T) {
 			}
 			must(t, cmp.Or(point("calib", "v1"), point("log", "1.log"), point("keys", "keys.1")))
 			m := newMachine(t, func(box *sandbox.Config, _ *Config) {
-				box.Mounts, box.Hide = []string{site + mount}, []string{site + "/token", site + "/keys/token"}
+				box.Mounts = []string{site + mount}
 			})
 			needsIsolation(m)
 			m.runDisturbed(shell(pause), Options{}, func(*Attempt) {
@@ -88,22 +79,4 @@ func TestAFolderThatIsReplacedOnADiskWithNoBlockDeviceSpoilsARun(t *testing.T) {
 		must(t, cmp.Or(os.RemoveAll(site+"/calib"), os.Rename(site+"/new", site+"/calib")))
 	}).ends(machineAtFault, "calib was replaced")
 	m.run(shell("ls " + site + "/calib")).gives(map[string]string{"stdout": "b\n"})
-}
-
-func TestASwappedLinkToAFileSpoilsARunOnceTheOldFileHasGone(t *testing.T) {
-	site := newSite(t, "token", "v1/runs", "v2/runs", "v3/runs", "1.log", "2.log")
-	point := func(name, to string) error {
-		return cmp.Or(os.Symlink(to, site+"/new"), os.Rename(site+"/new", site+"/"+name))
-	}
-	must(t, cmp.Or(point("runs", "v1/runs"), point("log", "1.log")))
-	m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts, box.Hide = []string{site}, []string{site + "/token"} })
-	needsIsolation(m)
-	read := shell(pause + "cat " + site + "/runs " + site + "/log")
-	m.runDisturbed(read, Options{}, func(*Attempt) {
-		must(t, cmp.Or(point("runs", "v2/runs"), point("log", "2.log"), os.Remove(site+"/1.log")))
-	}).gives(nil)
-	m.runDisturbed(read, Options{}, func(*Attempt) {
-		must(t, cmp.Or(point("runs", "v3/runs"), os.Remove(site+"/v2/runs")))
-	}).ends(machineAtFault, "runs was replaced")
-	m.runDisturbed(shell(pause), Options{}, func(*Attempt) { must(t, os.RemoveAll(site+"/v3")) }).gives(nil)
 }

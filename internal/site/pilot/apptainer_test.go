@@ -2,7 +2,6 @@ package pilot
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -15,9 +14,6 @@ func TestAnApptainerThatCannotBeShownStopsOnlyAPilotThatAskedForIt(t *testing.T)
 	prefix := t.TempDir()
 	program, token := prefix+"/bin/apptainer", prefix+"/token"
 	err := errors.Join(os.Mkdir(prefix+"/bin", 0o755), os.WriteFile(program, nil, 0o755), os.WriteFile(token, nil, 0o644), os.Chmod(prefix, 0o755))
-	for i := range 1001 { // too many for the token to be left out
-		err = errors.Join(err, os.WriteFile(fmt.Sprint(prefix, "/", i), nil, 0o644))
-	}
 	if err != nil {
 		t.Fatal(err)
 	}

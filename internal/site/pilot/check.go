@@ -54,9 +54,6 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	if total.GetMemoryBytes() < int64(units.GiB) || total.GetDiskBytes() < int64(units.GiB) {
 		found[0] = Finding{"lends", Limited, found[0].Detail + ": too little for a job with the default needs"}
 	}
-	if why := p.roster.unlisted(); why != nil && len(p.cfg.Mounts) > 0 {
-		found[2] = Finding{"isolation", Limited, fmt.Sprintf("%s (%v)", noRoster, why)}
-	}
 	if why := p.boxes.Isolation(); why != nil {
 		found[2] = Finding{"isolation", Limited, fmt.Sprintf("none (%v): jobs can read all that the pilot can, so it needs a token for one user's jobs", why)}
 	}

@@ -133,7 +133,7 @@ func TestOnARealGrid(t *testing.T) {
 		if strings.Contains(g.Run("pilot", "--check"), "a pilot serves one user") {
 			t.Skip("this machine forbids namespaces")
 		}
-		pilot := startPilot(t, g, tag, "--tag", tag, "--mount", filepath.Dir(g.Dir), "--hide", g.Dir)
+		pilot := startPilot(t, g, tag, "--tag", tag, "--mount", filepath.Dir(g.Dir), "--dir", g.Dir, "--hide", g.Dir)
 		task := g.Run("submit", "--count", "1", "--require", tag, "--wait", "--", "sh", "-c",
 			fmt.Sprintf(`cat %s/d/a; ls %s; cat /proc/%d/cmdline /proc/1/environ; env | grep TESS_CONFIG; true`, g.Archive, g.Dir, pilot.Process.Pid))
 		if got := g.Run("logs", "--stdout", task); got != "A" {

@@ -36,7 +36,7 @@ func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
 		return nil, err
 	}
 	defer os.Remove(scratch)
-	cfg := Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true}
+	cfg := Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true, oneJob: true}
 	for _, tag := range r.Job.GetBinding().GetNeeds().GetTags() {
 		// The job's author names the repository, never a folder of this machine.
 		if repo, ok := strings.CutPrefix(tag, api.CVMFSTag); ok && !strings.Contains(repo, "=") {

@@ -25,22 +25,14 @@ func (p *Pilot) inspect() error {
 	cfg := &p.cfg
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
-	crowd := filepath.Dir(filepath.Dir(p.folder.work()))
-	p.roster = enterRosters(p.folder.work(), rosterPlaces()...)
-	p.boxes, err = sandbox.New(sandbox.Config{
-		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: append([]string{p.folder.work()}, cfg.Hide...),
-		Crowd: crowd, Known: p.roster.others,
-		Others:  func() []string { near, _ := otherPilots(crowd, p.folder.work()); return near },
-		Far:     func() []string { _, far := otherPilots(crowd, p.folder.work()); return far },
-		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
-	})
-	if err != nil {
-		return err
+	boxes := sandbox.Config{
+		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: cfg.Hide, Elsewhere: cfg.Elsewhere, MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	}
-	if why := p.roster.unlisted(); why != nil && p.boxes.ShowsJobsFolders() {
-		return fmt.Errorf("%s (%w)", noRoster, why)
-	} else if why != nil {
-		p.log.Warn(noRoster, "error", why)
+	if !cfg.oneJob {
+		boxes.Private = p.folder.dir
+	}
+	if p.boxes, err = sandbox.New(boxes); err != nil {
+		return err
 	}
 	if total.MemoryBytes, total.DiskBytes, err = p.toLend(); err != nil {
 		return err
@@ -62,8 +54,8 @@ func (p *Pilot) inspect() error {
 	} else {
 		tags = append(tags, api.SoftwareTag)
 	}
-	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer), cfg.Elsewhere...); err != nil {
-		if wantsImages || p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, ""), cfg.Elsewhere...) != nil {
+	if err := p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, cfg.Apptainer)); err != nil {
+		if wantsImages || p.boxes.CheckMounts(job.OptionalMounts(p.cvmfs, "")) != nil {
 			return err
 		}
 		p.log.Warn("jobs with --image will go elsewhere", "apptainer", cfg.Apptainer, "why", err)

@@ -58,6 +58,8 @@ type Config struct {
 	Cloud *cloud.Watcher
 	// IdleExit, if set, is how long the pilot stays with nothing to do.
 	IdleExit time.Duration
+
+	oneJob bool // so Dir holds nothing to keep from it
 }
 
 // Pilot is a checked machine, ready to Run.
@@ -65,7 +67,6 @@ type Pilot struct {
 	cfg     Config
 	log     *slog.Logger
 	folder  *folder
-	roster  rosters
 	boxes   *sandbox.Host
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
@@ -98,7 +99,6 @@ func (p *Pilot) Close() {
 	if p.boxes != nil {
 		p.boxes.Close()
 	}
-	p.roster.leave()
 	p.folder.remove()
 }
 

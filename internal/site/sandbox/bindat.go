@@ -58,11 +58,8 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	}
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
-		mounts, err := readMounts()
-		if err != nil {
-			return nil, err
-		}
-		if plan, err = rebuild(plan, who, mounts, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+		var err error
+		if plan, err = rebuild(plan, who, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}
@@ -71,8 +68,12 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 
 // rebuild replaces the host's folder dir, which is shown at empty.Target, by an empty one that shows each of its present entries
 // but those that are left out. Mount points can be made in that, and what the host adds to dir never appears.
-func rebuild(plan []mount, who identity, mounts mountTable, dir string, empty mount, leftOut func(name string) bool) ([]mount, error) {
+func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(name string) bool) ([]mount, error) {
 	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	mounts, err := readMounts()
 	if err != nil {
 		return nil, err
 	}

@@ -23,9 +23,6 @@ const mostTries = 100
 // mostCopied bounds a file that is shown as a copy.
 const mostCopied = 16 << 20
 
-// settings is the one folder that is rebuilt on any device. It holds most secrets, and no job's data.
-const settings = "/etc"
-
 // A mountTable has the kernel's entry for each of the host's mount points. It stands in for a look at one, which may be dead or hung.
 type mountTable map[string]*mountinfo.Info
 
@@ -38,24 +35,25 @@ func readMounts() (mountTable, error) {
 	return table, err
 }
 
-// whyWhole says why dir cannot be shown entry by entry, from a folder made in sandboxes, or nothing if it can.
-// On another device it would not look like itself: programs that keep to one file system would skip its entries in silence.
-func whyWhole(dir, sandboxes string, most int, mounts mountTable) (string, error) {
-	if dir != settings && identify(dir).device != identify(sandboxes).device {
-		return "is on another file system than --dir", nil
-	}
-	for at, m := range mounts {
-		if m.FSType == "autofs" && filepath.Dir(at) == dir { // to bind it is to call its server
-			return "holds an automount point", nil
+// openClosed rebuilds each mounted folder that a root pilot's programs could not enter, such as a fresh temporary one. Its entries keep their permissions.
+func (h *Host) openClosed(plan []mount) ([]mount, error) {
+	for _, m := range plan {
+		if !m.Shared || h.who.closed(m.Source)&unix.X_OK == 0 || innermost(plan, m.Target) != m {
+			continue
+		}
+		names, err := firstNames(m.Source, mostEntries+1)
+		if errors.Is(err, unix.ENOTDIR) {
+			continue
+		}
+		// On another device it would not look like itself: programs that keep to one file system would skip its entries in silence.
+		if err != nil || len(names) > mostEntries || identify(m.Source).device != identify(h.dir).device {
+			return nil, fmt.Errorf("cannot show %s to jobs: they run as nobody, who may not enter it; open it with chmod o+rx", m.Source)
+		}
+		if plan, err = rebuild(plan, h.who, m.Source, mount{Target: m.Target, Own: true}, func(string) bool { return false }); err != nil {
+			return nil, err
 		}
 	}
-	switch names, err := firstNames(dir, most+1); {
-	case err != nil:
-		return "the pilot cannot list", err
-	case len(names) > most:
-		return fmt.Sprintf("has over %d entries", most), nil
-	}
-	return "", nil
+	return plan, nil
 }
 
 // firstNames lists at most n entries of dir.

@@ -4,8 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -19,42 +18,6 @@ func apart(t *testing.T) string {
 	t.Cleanup(func() { os.RemoveAll(dir) })
 	must(t, os.Chmod(dir, 0o755))
 	return dir
-}
-
-func TestAMountThatHoldsASecretIsOneFileSystem(t *testing.T) {
-	for name, dir := range map[string]string{"on its disk": t.TempDir(), "on another": apart(t)} {
-		t.Run(name, func(t *testing.T) {
-			site := t.TempDir()
-			for _, name := range []string{"a.cal", "calib/b.cal", "calib/deep/c.cal"} {
-				put(t, site+"/"+name, "1")
-			}
-			put(t, site+"/calib/token", "secret")
-			must(t, unix.Mkfifo(site+"/pipe.cal", 0o644))
-			script := "cd " + site + "; find . -xdev -type f -name '*.cal' | sort; stat -c %d . a.cal calib calib/b.cal calib/deep | uniq | wc -l"
-			want, err := exec.CommandContext(t.Context(), "sh", "-c", script).Output()
-			must(t, err)
-			h := newHost(t, Config{Dir: dir + "/cells", Mounts: []string{site}, Hide: []string{site + "/calib/token"}, Crowd: site, Others: func() []string { return nil }})
-			if got := shell(t, acquire(t, h, "ada"), "{ "+script+"; cat calib/token; echo end; }"); got != string(want)+"end" && got != string(want)+"end\n" {
-				t.Errorf("a job finds %q, and the host %q", got, want)
-			}
-		})
-	}
-}
-
-func TestACrowdedFolderIsShownWhole(t *testing.T) {
-	site := t.TempDir()
-	for i := range mostEntries {
-		must(t, os.WriteFile(fmt.Sprintf("%s/%d", site, i), nil, 0o644))
-	}
-	put(t, site+"/token", "secret")
-	h := newHost(t, Config{Mounts: []string{site}, Hide: []string{site + "/token"}})
-	c := acquire(t, h, "ada")
-	if slices.ContainsFunc(c.host, func(m mount) bool { return m.Entry }) {
-		t.Errorf("the sandbox has %d mounts", len(c.host))
-	}
-	if got := shell(t, c, "cd "+site+"; cat token; cat 0 && printf seen"); got != "seen" {
-		t.Errorf("a job reads %q", got)
-	}
 }
 
 func TestAnEntryThatChangesIsNeverShownEmpty(t *testing.T) {
@@ -85,40 +48,18 @@ func TestAnEntryThatChangesIsNeverShownEmpty(t *testing.T) {
 	}
 }
 
-func TestASecretStaysHiddenWhenItsFolderIsReplaced(t *testing.T) {
-	for _, how := range []string{"link", "move"} {
-		site := t.TempDir()
-		if how == "link" {
-			put(t, site+"/old/key", "secret")
-			must(t, MkdirAll(site+"/etc"))
-			relink(t, "../old", site+"/etc/conf")
-		} else {
-			put(t, site+"/etc/conf/key", "secret")
-		}
-		put(t, site+"/etc/conf/notes", "notes")
-		c := acquire(t, newHost(t, Config{Mounts: []string{site}, Hide: []string{site + "/etc/conf/key"}}), "ada")
-		must(t, c.Ready())
-		put(t, site+"/new/key", "secret")
-		if how == "link" {
-			relink(t, "../new", site+"/etc/conf")
-		} else {
-			must(t, errors.Join(os.Rename(site+"/etc/conf", site+"/old"), os.Rename(site+"/new", site+"/etc/conf")))
-		}
-		if got := shell(t, c, "cd "+site+"; cat new/key etc/conf/key etc/conf/notes"); got != "notes" {
-			t.Errorf("after a %s a job reads %q", how, got)
-		}
+func TestAClosedMountIsOneFileSystemOrRefused(t *testing.T) {
+	if who, _ := currentIdentity(); !who.Demote {
+		t.Skip("it needs root")
 	}
-}
-
-func TestAPilotThatStartsInAnEmptyFolderBesideStaysHidden(t *testing.T) {
-	scratch := t.TempDir()
-	must(t, MkdirAll(scratch+"/kept"))
-	put(t, scratch+"/data/old", "old")
-	c := acquire(t, newHost(t, Config{Dir: scratch + "/own", Mounts: []string{scratch}, Crowd: scratch, Others: func() []string { return nil }}), "ada")
-	must(t, c.Ready())
-	put(t, scratch+"/kept/job", "secret")
-	put(t, scratch+"/data/new", "new")
-	if got := shell(t, c, "cd "+scratch+"; cat kept/job data/old data/new"); got != "oldnew" {
-		t.Errorf("a job reads %q", got)
+	site := t.TempDir()
+	put(t, site+"/a.cal", "1")
+	put(t, site+"/calib/b.cal", "1")
+	must(t, errors.Join(unix.Mkfifo(site+"/pipe.cal", 0o644), os.Chmod(site, 0o700)))
+	if got := shell(t, acquire(t, newHost(t, Config{Mounts: []string{site}}), "ada"), "cd "+site+"; find . -xdev -type f | sort | xargs"); got != "./a.cal ./calib/b.cal" {
+		t.Errorf("a job finds %q", got)
+	}
+	if _, err := New(Config{Dir: apart(t) + "/cells", Mounts: []string{site}}); !strings.Contains(fmt.Sprint(err), "chmod o+rx") {
+		t.Errorf("on another disk: %v", err)
 	}
 }

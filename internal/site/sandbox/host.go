@@ -30,16 +30,12 @@ type Config struct {
 	Dir string
 	// Mounts are shown read-only at their own paths, beside the system's programs.
 	Mounts []string
-	// Hide lists paths that stay unseen even if they lie inside a mount.
+	// Private, if set, is a folder at or above Dir that holds several users' files. New refuses a mount that would show it.
+	Private string
+	// Hide lists more paths for which it does that. A folder that holds Private is covered instead.
 	Hide []string
-	// Crowd, if set, is a folder in which other pilots may work at any time, and Others lists their present folders, which stay unseen too.
-	Crowd  string
-	Others func() []string
-	// Far, if set, lists where such pilots may work on other disks, which may hang. A sandbox that shows one of those serves a single job.
-	Far func() []string
-	// Known, if set, has as keys the folders of other pilots, wherever they are, by paths with no links. They are unseen while they last.
-	// A value changes whenever a pilot starts in its folder.
-	Known func() map[string]string
+	// Elsewhere has those of Hide that are another machine's, unless they are here.
+	Elsewhere []string
 	// MaxIdle bounds the empty sandboxes kept for reuse.
 	MaxIdle int
 	// NoNamespaces behaves as if the machine forbade namespaces.
@@ -52,7 +48,7 @@ type Host struct {
 	system    []mount
 	shared    []string // Config.Mounts, in full
 	mounts    []mount  // the plan of both at the start
-	secrets   *secrets
+	secrets   secrets
 	who       identity
 	maxIdle   int
 	dated     bool // see DatesEveryWrite
@@ -98,7 +94,7 @@ func New(cfg Config) (*Host, error) {
 	if h.mounts, err = planMounts(h.system, h.shared); err != nil {
 		return nil, err
 	}
-	if h.secrets, err = newSecrets(cfg, dir, h.who, h.mounts); err != nil {
+	if h.secrets, err = newSecrets(cfg, h.who); err != nil {
 		return nil, err
 	}
 	if dir, err := claimCgroup(); err == nil {
@@ -110,7 +106,10 @@ func New(cfg Config) (*Host, error) {
 		h.isolation = errors.New("namespaces are turned off")
 		return h, nil
 	}
-	if err := h.probe(); err != nil {
+	if err = h.CheckMounts(nil); err == nil {
+		err = h.probe()
+	}
+	if err != nil {
 		h.Close()
 		return nil, err
 	}

@@ -38,7 +38,6 @@ type Sandbox struct {
 	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
 	contained  atomic.Bool                     // likewise; see Command
-	mayStick   bool                            // its supervisor looks at a disk that may hang; see coverPilots
 	ready      bool
 	broken     bool
 	stuck      bool // a process of its own has outlasted SIGKILL
@@ -156,7 +155,16 @@ func (h *Host) hostMounts(t Tenant) ([]mount, error) {
 	if err != nil || h.isolation != nil {
 		return plan, err
 	}
-	return h.checkedPlan(plan)
+	if plan, err = h.secrets.hide(plan); err != nil {
+		return nil, err
+	}
+	return h.openClosed(plan)
+}
+
+// CheckMounts returns the error that a tenant who asks for these Mounts would meet.
+func (h *Host) CheckMounts(mounts map[string]string) error {
+	_, err := h.hostMounts(Tenant{Mounts: mounts})
+	return err
 }
 
 // withMounts plans the host's mounts and a tenant's, secrets and all.
@@ -254,7 +262,6 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	if err != nil {
 		return errors.Join(err, theirs.Close())
 	}
-	c.mayStick = slices.ContainsFunc(plan, func(m mount) bool { return m.Kind == foreign && m.Apart })
 	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs, raise}
 	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
 	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
@@ -335,7 +342,7 @@ func (c *Sandbox) destroy() {
 	if building || c.stuck {
 		_ = c.supervisor.Kill() // it may have ended
 	}
-	if building || c.stuck || c.supervisor != nil && c.mayStick {
+	if building || c.stuck {
 		awaitOrLeave(c.supervisor)
 		if c.stuck && !c.isolated {
 			killStrays(c.dir)
@@ -347,6 +354,31 @@ func (c *Sandbox) destroy() {
 	}
 	c.cgroup.remove()
 	_ = RemoveAll(c.dir) // New sweeps up whatever is left
+}
+
+// awaitOrLeave waits briefly for the end of a supervisor that runs no program. One whose request a FUSE server
+// has taken cannot end until that answers, and is reaped then.
+func awaitOrLeave(supervisor *os.Process) {
+	ended := make(chan struct{})
+	go func() {
+		_, _ = supervisor.Wait() // with namespaces, how it ended changes nothing
+		close(ended)
+	}()
+	closedWithin(ended, new(20), 100*time.Millisecond)
+}
+
+// closedWithin waits for done, and takes each wait from left.
+func closedWithin(done <-chan struct{}, left *int, wait time.Duration) bool {
+	for ; ; *left-- {
+		select {
+		case <-done:
+			return true
+		case <-time.After(wait):
+		}
+		if *left <= 0 {
+			return false
+		}
+	}
 }
 
 func closeAll(files []*os.File) {

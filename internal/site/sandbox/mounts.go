@@ -29,7 +29,6 @@ const (
 	device                    // the same, for a device node
 	symlink                   // a link at Target that reads Source
 	hidden                    // nothing at Target, whatever the host has there
-	foreign                   // the same, for the folder of the pilot that is known as Source; see coverPilots
 )
 
 // mount is one entry of a sandbox's file tree.
@@ -42,8 +41,6 @@ type mount struct {
 	Entry bool
 	// Apart marks one that is on another disk than the folder which shows it. That disk may hang.
 	Apart bool
-	// Unreadable marks a hidden file that programs could not read anyway.
-	Unreadable bool
 	// Closed has the permissions that a hidden folder lacks.
 	Closed fs.FileMode
 	// Own marks a hidden folder that is on the sandbox's disk, not in memory.
@@ -113,7 +110,7 @@ func innermost(plan []mount, path string) (over mount) {
 // shown reports whether the innermost entry over path lets the host's file through.
 func shown(plan []mount, path string) bool {
 	over := innermost(plan, path)
-	return over.Target != "" && over.Kind != hidden && over.Kind != foreign
+	return over.Target != "" && over.Kind != hidden
 }
 
 func systemMounts() []mount {
@@ -154,13 +151,11 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Mount("", root, "", unix.MS_UNBINDABLE, ""); err != nil {
 		return fmt.Errorf("mark the root: %w", err)
 	}
-	pilots := slices.DeleteFunc(slices.Clone(plan), func(m mount) bool { return m.Kind != foreign })
-	plan = slices.DeleteFunc(plan, func(m mount) bool { return m.Kind == foreign })
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
 		err := m.attach(root)
-		if errors.Is(err, errClosed) {
-			err = who.checkClosed(root, filepath.Dir(m.Target))
+		if errors.Is(err, errClosed) && !who.Demote { // so it is closed to programs too
+			continue
 		}
 		if err != nil {
 			return fmt.Errorf("mount %s: %w", m.Target, err)
@@ -197,10 +192,7 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
 		return fmt.Errorf("drop the host's root: %w", err)
 	}
-	if err := os.Chdir("/"); err != nil {
-		return err
-	}
-	return coverPilots(pilots)
+	return os.Chdir("/")
 }
 
 func (m mount) attach(root string) error {
@@ -248,7 +240,7 @@ func (m mount) cover(root, target string) (err error) {
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
-		if unlinked(info) && (info.IsDir() || m.Unreadable) {
+		if unlinked(info) && info.IsDir() {
 			return nil // a folder that was removed since it was bound stays empty
 		}
 	}
@@ -258,6 +250,17 @@ func (m mount) cover(root, target string) (err error) {
 // unreachable reports whether a path leads nowhere for the pilot, and so for its jobs.
 func unreachable(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.ENOTDIR)
+}
+
+// errClosed says that the supervisor may not enter the folder in which a mount's file lies. A root pilot's has no power over another account's.
+var errClosed = errors.New("its folder is closed: let root into it and the folders above it, as with setfacl -m u:root:rx")
+
+// skipUnreachable turns an error for which unreachable holds into nil, or into errClosed.
+func skipUnreachable(err error) error {
+	if errors.Is(err, unix.EACCES) {
+		return errClosed
+	}
+	return nil
 }
 
 // mountPoint makes target a file or a directory, like source.

@@ -7,9 +7,9 @@ import (
 	"strings"
 )
 
-// ResolveNear follows the links in a full path until that enters one of disks, whose type it then returns.
+// resolveNear follows the links in a full path until that enters one of disks, whose type it then returns.
 // For a path that leads nowhere before that it returns nothing. links, if set, gets the text of each link on the way.
-func ResolveNear(path string, disks, links map[string]string) (resolved, disk string) {
+func resolveNear(path string, disks, links map[string]string) (resolved, disk string) {
 	const mostLinks = 40 // as in Linux
 	at, followed := "/", 0
 	for rest := path; rest != ""; {

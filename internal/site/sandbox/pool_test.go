@@ -49,21 +49,3 @@ func TestAnIdleHostEndsUpWithNoSandbox(t *testing.T) {
 		return err == nil && len(left) == 0
 	})
 }
-
-func TestASecretThatIsReplacedIsHiddenFromLaterJobs(t *testing.T) {
-	top := t.TempDir()
-	must(t, os.WriteFile(top+"/token", []byte("old"), 0o644))
-	h := newHost(t, Config{Mounts: []string{top}, Hide: []string{top + "/token"}})
-	used, err := h.Acquire(Tenant{User: "ada"})
-	must(t, err)
-	must(t, used.Ready())
-	must(t, awaitSpare(t, h).Ready())
-	h.Release(used)
-	must(t, os.WriteFile(top+"/next", []byte("new"), 0o644))
-	must(t, os.Rename(top+"/next", top+"/token"))
-	for _, user := range []string{"ada", "bob"} {
-		if got := shell(t, acquire(t, h, user), "cat "+top+"/token"); got != "" {
-			t.Errorf("%s read %q", user, got)
-		}
-	}
-}

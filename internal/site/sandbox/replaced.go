@@ -54,7 +54,7 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		if at.device == own.device || unix.Major(at.device) != 0 {
 			return true
 		}
-		_, disk := ResolveNear(path, far, nil)
+		_, disk := resolveNear(path, far, nil)
 		return disk == ""
 	}
 	b.was, b.links, b.files = map[string]inode{}, map[string]string{}, map[string]string{}
@@ -72,7 +72,7 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		case m.Kind == symlink:
 			b.watchLink(plan, m, far)
 		default:
-			if now, disk := ResolveNear(m.name, far, b.links); disk == "" && now != m.Source { // since it was planned
+			if now, disk := resolveNear(m.name, far, b.links); disk == "" && now != m.Source { // since it was planned
 				b.replaced = errReplaced(m.name)
 			}
 		}
@@ -86,7 +86,7 @@ func (b *boundFolders) watchLink(plan []mount, link mount, far map[string]string
 	if !filepath.IsAbs(end) {
 		end = filepath.Dir(link.name) + "/" + end
 	}
-	end, disk := ResolveNear(end, far, nil)
+	end, disk := resolveNear(end, far, nil)
 	if disk == "" {
 		if _, folder, err := inodeAt(end); err != nil {
 			return

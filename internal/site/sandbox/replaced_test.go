@@ -4,21 +4,40 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
 )
 
+// rebuilding returns a sandbox in which dir is rebuilt, to make room for software.
+func rebuilding(t *testing.T, h *Host, dir string) *Sandbox {
+	c, err := h.Acquire(Tenant{User: "ada", Software: map[string]string{dir + "/tools": t.TempDir()}})
+	must(t, err)
+	t.Cleanup(func() { h.Release(c) })
+	return c
+}
+
 func TestNamesNeedNotBeUTF8(t *testing.T) {
-	site, far := t.TempDir(), apart(t)
+	site := open(t)
 	put(t, site+"/M\xfcller/n", "n")
-	put(t, site+"/token", "secret")
-	put(t, far+"/M\xfcller/keys/token", "secret")
-	put(t, far+"/M\xfcller/notes", "notes")
-	h := newHost(t, Config{Dir: t.TempDir() + "/\xfc", Mounts: []string{site, far}, Hide: []string{site + "/token", far + "/M\xfcller/keys"}})
-	if got := shell(t, acquire(t, h, "ada"), "cat "+site+"/*/n "+far+"/*/keys/token "+far+"/M\xfcller/notes"); got != "nnotes" {
+	grid := site + "/\xfc"
+	h := newHost(t, Config{Dir: grid + "/cells", Private: grid, Mounts: []string{site}, Hide: []string{grid}})
+	if got := shell(t, rebuilding(t, h, site), "cat "+site+"/*/n; ls "+grid); got != "n" {
 		t.Errorf("a job reads %q", got)
+	}
+}
+
+func TestAHiddenFolderThatOnlyJobsCanReachIsRefused(t *testing.T) {
+	if who, _ := currentIdentity(); !who.Demote {
+		t.Skip("it needs root")
+	}
+	site := open(t)
+	grid := site + "/exp/grid"
+	must(t, errors.Join(MkdirAll(grid), os.Chmod(site+"/exp", 0o750), os.Chown(site+"/exp", 3_000_001, nobody)))
+	if _, err := New(Config{Dir: t.TempDir(), Private: grid, Mounts: []string{site}, Hide: []string{grid}}); !strings.Contains(fmt.Sprint(err), "setfacl") {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -27,45 +46,16 @@ func TestWhatIsBoundFromARemovedFileFailsOnlyWhoOpensIt(t *testing.T) {
 		return
 	}
 	site := t.TempDir()
-	put(t, site+"/token", "secret")
 	put(t, site+"/notes", "notes")
 	large, socket := bindFile(t, site+"/large", strings.Repeat("x", mostCopied+1)), t.TempDir()+"/socket"
 	put(t, site+"/socket", "")
 	must(t, errors.Join(unix.Mknod(socket, unix.S_IFSOCK|0o666, 0), unix.Mount(socket, site+"/socket", "", unix.MS_BIND, "")))
 	defer unix.Unmount(site+"/socket", unix.MNT_DETACH) //nolint:errcheck // the namespace ends with the test
 	must(t, errors.Join(os.Remove(large), os.Remove(socket)))
-	box := acquire(t, newHost(t, Config{Mounts: []string{site}, Hide: []string{site + "/token"}}), "ada")
+	box := rebuilding(t, newHost(t, Config{Mounts: []string{site}}), site)
 	want := fmt.Sprintf("notes refused %d", mostCopied+1)
 	if got := shell(t, box, "cd "+site+"; cat notes; cat large || printf ' refused '; test -S socket && stat -c %s large"); got != want {
 		t.Errorf("a job reads %q", got)
-	}
-}
-
-func TestAFolderThatOnlyJobsMayEnterIsRefused(t *testing.T) {
-	if who, _ := currentIdentity(); !who.Demote {
-		t.Skip("it needs root")
-	}
-	for name, site := range map[string]string{"rebuilt": t.TempDir(), "covered": apart(t)} {
-		put(t, site+"/exp/keys/token", "secret")
-		put(t, site+"/exp/notes", "notes")
-		cfg := Config{Dir: t.TempDir(), Mounts: []string{site}, Hide: []string{site + "/exp/keys"}}
-		must(t, errors.Join(os.Chmod(site+"/exp", 0o750), os.Chown(site+"/exp", 3_000_001, 3_000_001)))
-		if got := shell(t, acquire(t, newHost(t, cfg), "ada"), "cat "+site+"/exp/keys/token "+site+"/exp/notes"); got != "" {
-			t.Errorf("%s and closed to jobs: one reads %q", name, got)
-		}
-		cfg.Dir = t.TempDir()
-		must(t, os.Chown(site+"/exp", 3_000_001, nobody))
-		h, err := New(cfg)
-		if err == nil {
-			h.Close()
-		}
-		if !strings.Contains(fmt.Sprint(err), "setfacl") {
-			t.Errorf("%s and open to jobs: %v", name, err)
-		}
-		must(t, os.Chown(site+"/exp", 0, nobody))
-		if got := shell(t, acquire(t, newHost(t, cfg), "ada"), "cat "+site+"/exp/keys/token "+site+"/exp/notes"); got != "notes" {
-			t.Errorf("%s and open to root too: a job reads %q", name, got)
-		}
 	}
 }
 
@@ -86,5 +76,31 @@ func TestSoftwareIsBlamedOnlyIfASandboxCanBeBuiltWithoutIt(t *testing.T) {
 	h.system = append(h.system, mount{Source: gone, Target: "/site"})
 	if !hostAtFault(t.TempDir()) {
 		t.Error("the software is blamed for the host")
+	}
+}
+
+func TestWhatOutdatesARebuiltFolder(t *testing.T) {
+	for script, want := range map[string]string{
+		"rm -r other; mv notes old; touch calib/b":       "",
+		"mv calib old; mv new calib; rm -r old":          "calib",
+		"ln -sfn v1 latest; ln -sfn 2.log log; rm 1.log": "",
+		"ln -sfn v2 latest; rm -r v1":                    "latest",
+		"ln -sfn v2/runs runs":                           "",
+		"ln -sfn v2/runs runs; rm v1/runs":               "runs",
+		"rm -r v1":                                       "",
+	} {
+		site := open(t)
+		for _, name := range []string{"calib/a", "other/a", "notes", "new/a", "v1/runs", "v2/runs", "1.log", "2.log"} {
+			put(t, site+"/"+name, "1")
+		}
+		for name, to := range map[string]string{"latest": "v1", "runs": "v1/runs", "log": "1.log"} {
+			relink(t, to, site+"/"+name)
+		}
+		c := rebuilding(t, newHost(t, Config{Mounts: []string{site}}), site)
+		must(t, c.Ready())
+		must(t, exec.Command("sh", "-ec", "cd "+site+"; "+script).Run())
+		if err := c.Outdated(0); (err == nil) != (want == "") || err != nil && !strings.Contains(err.Error(), want+" was replaced") {
+			t.Errorf("%s: %v", script, err)
+		}
 	}
 }

@@ -36,7 +36,7 @@ func TestIsolationOnAnOldKernel(t *testing.T) {
 		t.Cleanup(func() { _ = unix.Unmount(shared+dir, unix.MNT_DETACH) })
 	}
 	dropNewCalls(t)
-	c := acquire(t, newHost(t, Config{Mounts: []string{shared}, Hide: []string{shared + "/secret"}}), "ada")
+	c := acquire(t, newHost(t, Config{Private: shared + "/secret", Mounts: []string{shared}, Hide: []string{shared + "/secret"}}), "ada")
 	got := shell(t, c, fmt.Sprintf(`cd %s; cat "with space/file" secret/inner/file
 		for dir in . "with space" secret / /etc /sys/fs/cgroup "$HOME"; do (: >"$dir/new") 2>/dev/null && echo " wrote in $dir"; done`, shared))
 	if before, after, _ := strings.Cut(got, " wrote in "); before != "seen" || !strings.HasPrefix(after, jobRoot) || strings.Contains(after, "wrote") {

@@ -77,13 +77,13 @@ func bothModes(t *testing.T, test func(*testing.T, *Sandbox)) {
 func TestProgramSeesOnlyWhatIsShared(t *testing.T) {
 	top, elsewhere := t.TempDir(), t.TempDir()
 	must(t, os.Chmod(top, 0o700))
-	for _, file := range []string{"tool", "token", "grid/client.yaml", "grid/software/lib"} {
+	for _, file := range []string{"tool", "grid/token", "grid/client.yaml", "grid/software/lib"} {
 		must(t, os.MkdirAll(filepath.Dir(filepath.Join(top, file)), 0o755))
 		must(t, os.WriteFile(filepath.Join(top, file), []byte(file), 0o644))
 	}
 	must(t, os.WriteFile(elsewhere+"/notes", []byte("private"), 0o644))
 	h := newHost(t, Config{
-		Dir: top + "/grid/cells", Mounts: []string{top, top + "/grid/software"}, Hide: []string{top + "/grid", top + "/token"},
+		Dir: top + "/grid/cells", Mounts: []string{top, top + "/grid/software"}, Private: top + "/grid", Hide: []string{top + "/grid", top + "/grid/token"},
 	})
 	other := acquire(t, h, "bob")
 	shell(t, other, "echo x > mine; echo x > /tmp/mine; echo x > /dev/shm/mine")
@@ -93,7 +93,7 @@ func TestProgramSeesOnlyWhatIsShared(t *testing.T) {
 		"cat " + top + "/tool":                                  "tool",
 		"cat " + top + "/grid/software/lib":                     "grid/software/lib",
 		"ls " + top + "/grid":                                   "software",
-		"cat " + top + "/token " + elsewhere + "/*":             "",
+		"cat " + top + "/grid/token " + elsewhere + "/*":        "",
 		"cat /tmp/mine /dev/shm/mine mine":                      "",
 		"cat " + other.Work() + "/mine":                         "",
 		"ls /home /root; cat " + home + "/.profile":             "",
@@ -137,7 +137,7 @@ func TestTheHostsRootStaysCoveredInAProgramsOwnNamespace(t *testing.T) {
 func TestBadMountsAreRefused(t *testing.T) {
 	grid := t.TempDir()
 	for _, path := range []string{"/", grid, grid + "/absent"} {
-		if _, err := New(Config{Dir: grid + "/cells", Mounts: []string{path}, Hide: []string{grid}}); err == nil || !strings.Contains(err.Error(), path) {
+		if _, err := New(Config{Dir: grid + "/cells", Private: grid, Mounts: []string{path}, Hide: []string{grid}}); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("mount %s: got %v", path, err)
 		}
 	}

@@ -1,0 +1,36 @@
+# Mounts are shown whole
+
+## The problem
+
+Pilots hid their folder and token inside a `--mount`. A cover is dropped by the kernel when its file is replaced, so the folders around a secret were rebuilt entry by entry, and an account's pilots kept rosters to find each other's folders.
+That took about 1,100 lines, and five bugs stayed open. Jobs saw a secret that was replaced or a pilot that started late (602, 612). They missed a folder that the site published, and committed without it (2205).
+They were restarted by links that they never used (2201), and waited for disks that they never touched (2087). Each of the last three came from a fix of another.
+
+## Options
+
+| | Verdict |
+|---|---|
+| Mend the views | They cannot be both closed to new secrets and open to new data. |
+| An overlay with whiteouts | Tried earlier: it gave the old bytes of renewed files. |
+| Random names under a folder of mode 0300 | An independent model tester found that a nested user namespace lists it, unless it belongs to a second group of the account. Accounts with one group would lose Apptainer and `tess.map`'s view, it does nothing for tokens, and `rm -r` fails on it. Not built. |
+| Refuse every secret in a mount | Simplest, but it refuses `tess up --dir grid --mount $PWD`, which is what people type. |
+| **Refuse, but cover a hidden folder that holds `--dir`** | Chosen. |
+
+Such a cover holds because the pilot works in that folder: it is never empty, so it cannot be removed or renamed over. The kernel also drops a mount whose folder a file server fails to confirm, so the cover is used only on local disks.
+The operator must name the folder with `--hide`. To cover `--dir` unasked would bring back 612, since pilots with different folders in one mount would each hide only their own.
+A root pilot needs neither: its jobs are `nobody`, and its folder has mode 0700.
+
+## What it costs
+
+- Sites with a token, or an ordinary account's `--dir`, inside a mount must change their layout. The refusal says how.
+- The rosters hid, in part, a pilot that worked inside *another* pilot's mount and had no such mount itself. Nothing does now. Its token was never hidden there either.
+- A secret deeper in `/etc` than the top, or in `/usr`, is refused, even if its permissions would keep jobs out today.
+
+## Views that remain
+
+`/etc` is still rebuilt when a secret lies directly in it; a plain cover would show an `/etc/tess` that is replaced. Software whose path does not exist needs a mount point, so one folder is rebuilt for it.
+A root pilot's `--mount` of mode 0700 is rebuilt so that `nobody` can enter. We first meant to refuse that, but `mktemp -d` makes such folders. In these three a running job does not see entries that are added later.
+
+## Result
+
+The scripts of 2087, 2201 and 2205 pass with their layouts unchanged, and the pilots of 602 and 612 are refused.
