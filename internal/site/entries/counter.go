@@ -1,4 +1,5 @@
-// Package entries counts the entries of a tree in a ROOT file, and cuts them into ranges that last about as long as wanted.
+// Package entries counts the entries of a tree in a ROOT file, cuts them into ranges that last about as long as wanted,
+// and finds the trees that a range has copied whole.
 package entries
 
 import (
@@ -41,15 +42,18 @@ type Counter struct {
 	idle []*helper
 }
 
-// A helper is sent a question. It replies with requests for bytes, each of which is answered, and then with the count.
+// A helper is sent a question. It replies with requests for bytes, each of which is answered, and then with the answer.
 type (
 	question struct {
 		Size int64
-		Tree string
+		Tree string // to count
+		List bool   // in place of that; see trees
+		Like []tree
 	}
 	reply struct {
 		Offset, Length int64
 		Entries        int64
+		Trees          []tree
 		Problem        string
 	}
 )
@@ -64,25 +68,30 @@ type helper struct {
 
 // Count returns the number of entries in the named tree. An error is a BadFileError, or fetch's own, or the machine's.
 func (c *Counter) Count(ctx context.Context, size int64, tree string, fetch Fetch) (int64, error) {
+	r, err := c.ask(ctx, question{Size: size, Tree: tree}, fetch)
+	return r.Entries, err
+}
+
+func (c *Counter) ask(ctx context.Context, q question, fetch Fetch) (none reply, _ error) {
 	h, err := c.take()
 	if err != nil {
-		return 0, fmt.Errorf("start counting entries: %w", err)
+		return none, fmt.Errorf("start counting entries: %w", err)
 	}
 	leave := context.AfterFunc(ctx, func() { _ = h.cmd.Process.Kill() })
-	answer, err := h.ask(question{size, tree}, fetch)
+	answer, err := h.ask(q, fetch)
 	if !leave() || err != nil {
 		h.end()
 		if h.cmd.ProcessState.ExitCode() == 2 { // the Go runtime gave up, as it does when out of memory
 			first, _, _ := bytes.Cut(h.stderr.Bytes(), []byte("\n"))
-			return 0, BadFileError(fmt.Sprintf("it is damaged: reading it ended in %q", first))
+			return none, BadFileError(fmt.Sprintf("it is damaged: reading it ended in %q", first))
 		}
-		return 0, errors.Join(context.Cause(ctx), err)
+		return none, errors.Join(context.Cause(ctx), err)
 	}
 	c.keep(h)
 	if answer.Problem != "" {
-		return 0, BadFileError(answer.Problem)
+		return none, BadFileError(answer.Problem)
 	}
-	return answer.Entries, nil
+	return answer, nil
 }
 
 func (c *Counter) take() (*helper, error) {
@@ -155,7 +164,12 @@ func init() { //nolint:gochecknoinits // see above
 		var r reply
 		var err error
 		exitIf(in.Decode(&q))
-		if r.Entries, err = count(&remote{in: in, out: out, size: q.Size}, q.Size, q.Tree); err != nil {
+		if file := (&remote{in: in, out: out, size: q.Size}); q.List {
+			r.Trees, err = trees(file, q.Size, q.Like)
+		} else {
+			r.Entries, err = count(file, q.Size, q.Tree)
+		}
+		if err != nil {
 			r.Problem = err.Error()
 		}
 		exitIf(out.Encode(r))

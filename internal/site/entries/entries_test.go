@@ -21,7 +21,7 @@ func countIn(t *testing.T, c *Counter, data []byte, tree string) (int64, error) 
 	})
 }
 
-func read(t *testing.T, path string) []byte {
+func read(t testing.TB, path string) []byte {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)

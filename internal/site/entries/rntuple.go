@@ -1,10 +1,12 @@
 package entries
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 
 	"go-hep.org/x/hep/groot/rbytes"
 	"go-hep.org/x/hep/groot/riofs"
@@ -17,49 +19,189 @@ type anchor struct {
 	ByteCount                  uint32
 	ClassVersion               uint16
 	Epoch, Major, Minor, Patch uint16
-	Header, Footer             struct{ Seek, Stored, Length uint64 }
+	Header, Footer             link
 }
 
-// countRNTuple adds up the cluster groups that the footer lists. groot finds and unpacks the footer, but cannot interpret it.
-func countRNTuple(file *riofs.File, data []byte) (int64, error) {
-	var a anchor
+// A link says where some bytes are, and how many they are as stored and unpacked.
+type link struct{ Seek, Stored, Length uint64 }
+
+// A cursor reads an envelope. It panics at the end of the bytes.
+type cursor []byte
+
+func (c *cursor) take(n int64) (taken cursor) {
+	taken, *c = (*c)[:n:n], (*c)[n:]
+	return taken
+}
+
+func (c *cursor) u16() uint16  { return binary.LittleEndian.Uint16(c.take(2)) }
+func (c *cursor) i32() int64   { return int64(int32(binary.LittleEndian.Uint32(c.take(4)))) }
+func (c *cursor) i64() int64   { return int64(binary.LittleEndian.Uint64(c.take(8))) }
+func (c *cursor) text() string { return string(c.take(c.i32())) }
+
+// frame takes a record or a list, and returns what follows its size.
+func (c *cursor) frame() cursor {
+	size := c.i64()
+	return c.take(max(size, -size) - 8)
+}
+
+// frames takes a list of frames.
+func (c *cursor) frames() (items []cursor) {
+	list := c.frame()
+	for range list.i32() {
+		items = append(items, list.frame())
+	}
+	return items
+}
+
+func (c *cursor) skipFlags() {
+	for c.i64() < 0 { // they go on
+	}
+}
+
+// The types of envelope.
+const headerType, footerType, pageListType = 1, 2, 3
+
+// envelope returns what one holds. groot finds and unpacks it, but cannot interpret it.
+func envelope(file *riofs.File, kind int64, at link) (cursor, error) {
+	data, err := unpack(file, at.Seek, at.Stored, at.Length)
+	c := cursor(data)
+	if err == nil && c.i64() != int64(len(data))<<16|kind {
+		err = errors.New("its description is damaged")
+	}
+	return c, err
+}
+
+// clusterGroups returns the anchor in a key's data, and the groups that its footer lists.
+func clusterGroups(file *riofs.File, data []byte) (a anchor, groups []cursor, err error) {
 	if _, err := binary.Decode(data, binary.BigEndian, &a); err != nil {
-		return 0, err
+		return a, nil, err
 	}
 	if a.Epoch != 1 {
-		return 0, fmt.Errorf("it has RNTuple format %d.%d, and tess reads format 1", a.Epoch, a.Major)
+		return a, nil, fmt.Errorf("it has RNTuple format %d.%d, and tess reads format 1", a.Epoch, a.Major)
 	}
-	footer, err := unpack(file, a.Footer.Seek, a.Footer.Stored, a.Footer.Length)
+	footer, err := envelope(file, footerType, a.Footer)
 	if err != nil {
-		return 0, err
+		return a, nil, err
 	}
-	const footerType, frameHead, listHead = 2, 8, 12
-	word := func(at int64) int64 { return int64(binary.LittleEndian.Uint64(footer[at:])) }
-	if word(0) != int64(len(footer))<<16|footerType {
-		return 0, errors.New("its footer is damaged")
-	}
-	at := int64(8)
-	for word(at) < 0 { // the feature flags go on
-		at += 8
-	}
-	at += 8 + 8    // the last of them, and the header's checksum
-	at += word(at) // the schema's extension
-	groups := binary.LittleEndian.Uint32(footer[at+frameHead:])
-	var entries int64
-	for at += listHead; groups > 0; groups-- {
-		size, first, span := word(at), word(at+frameHead), word(at+frameHead+8)
-		if size <= 0 || first != entries || span < 0 {
+	footer.skipFlags()
+	footer.i64()   // the header's checksum
+	footer.frame() // the schema's extension
+	return a, footer.frames(), nil
+}
+
+// countRNTuple adds up the cluster groups.
+func countRNTuple(file *riofs.File, data []byte) (entries int64, _ error) {
+	_, groups, err := clusterGroups(file, data)
+	for _, group := range groups {
+		first, span := group.i64(), group.i64()
+		if first != entries || span < 0 {
 			return 0, errors.New("its cluster groups do not follow one another")
 		}
-		at, entries = at+size, entries+span
+		entries += span
 	}
-	return entries, nil
+	return entries, err
+}
+
+// addRNTuple adds the first page of each field that holds a number or an array of them.
+func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
+	data, err := key.Bytes()
+	if err != nil {
+		return err
+	}
+	a, groups, err := clusterGroups(file, data)
+	if err != nil {
+		return err
+	}
+	group := groups[0]
+	group.take(8 + 8 + 4) // its entries and clusters
+	length := group.i64()
+	header, headerErr := envelope(file, headerType, a.Header)
+	pageList, err := envelope(file, pageListType, group.locator(length))
+	if err := cmp.Or(headerErr, err); err != nil {
+		return err
+	}
+	pageList.i64()   // the header's checksum
+	pageList.frame() // the clusters' entries
+	cluster := pageList.frames()[0]
+	cluster.i32() // how many columns follow
+	header.skipFlags()
+	_, _, _ = header.text(), header.text(), header.text() // name, description and writer
+	names := fieldNames(header.frames())
+	for _, column := range header.frames() {
+		kind, width, field := column.u16(), int64(column.u16()/8), column.i32()
+		pages := cluster.frame()
+		number, split := numberOf(kind, width)
+		if number == nil || pages.i32() == 0 {
+			continue
+		}
+		count := pages.i32()
+		count = max(count, -count) // the sign tells of a checksum
+		at := pages.locator(count * width)
+		page, err := unpack(file, at.Seek, at.Stored, at.Length)
+		if err != nil {
+			return err
+		}
+		values := make([]float32, min(count, sampled))
+		for i := range int64(len(values)) {
+			var bits uint64
+			for b := range width {
+				at := i*width + b
+				if split {
+					at = b*count + i
+				}
+				bits |= uint64(page[at]) << (8 * b)
+			}
+			values[i] = float32(number(bits))
+		}
+		s[names[field]] = values
+	}
+	return nil
+}
+
+// locator takes the place of bytes that unpack to a length.
+func (c *cursor) locator(length int64) link {
+	stored := c.i32()
+	return link{Seek: uint64(c.i64()), Stored: uint64(stored), Length: uint64(length)}
+}
+
+// fieldNames names each field as a tree would its branch: the items of an array have the array's name.
+func fieldNames(fields []cursor) (names []string) {
+	for id, field := range fields {
+		field.take(4 + 4) // its versions
+		parent := field.i32()
+		field.take(2 + 2) // its role and flags
+		name := field.text()
+		if parent != int64(id) {
+			name = strings.TrimSuffix(names[parent]+"."+name, "._0")
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// numberOf returns how to read the values of a type of column, or nil if they are not whole or floating-point numbers.
+// A split page has all their first bytes, then all their second, and so on.
+func numberOf(kind uint16, width int64) (number func(bits uint64) float64, split bool) {
+	const firstSplit = 0x11
+	switch split = kind >= firstSplit; kind {
+	case 0x03, 0x05, 0x07, 0x09:
+		return func(bits uint64) float64 { return float64(int64(bits<<(64-8*width)) >> (64 - 8*width)) }, split
+	case 0x11, 0x13, 0x15: // zigzag
+		return func(bits uint64) float64 { return float64(int64(bits>>1) ^ -int64(bits&1)) }, split
+	case 0x04, 0x06, 0x08, 0x0A, 0x12, 0x14, 0x16:
+		return func(bits uint64) float64 { return float64(bits) }, split
+	case 0x0C, 0x18:
+		return func(bits uint64) float64 { return float64(math.Float32frombits(uint32(bits))) }, split
+	case 0x0D, 0x19:
+		return math.Float64frombits, split
+	}
+	return nil, false
 }
 
 // unpack has groot read and decompress some bytes of the file, by describing them as a key with no header.
 func unpack(file *riofs.File, seek, stored, length uint64) ([]byte, error) {
 	if max(stored, length) > math.MaxInt32 {
-		return nil, errors.New("its footer is too large")
+		return nil, errors.New("a part of it is too large")
 	}
 	const largeKeyVersion = 1004
 	w := rbytes.NewWBuffer(nil, nil, 0, nil)

@@ -13,14 +13,13 @@ import (
 	"go-hep.org/x/hep/groot/riofs"
 )
 
+// magic starts every ROOT file.
+const magic = "root"
+
 // count reads how many entries the named TTree or RNTuple has. A malformed file can make groot panic or
 // ask for any amount of memory, so only a Counter's helper process calls it.
 func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
-	defer func() {
-		if p := recover(); p != nil {
-			err = fmt.Errorf("it is damaged: %v", p)
-		}
-	}()
+	defer recoverAs(&err)
 	file, err := open(r, size)
 	if err != nil {
 		return 0, err
@@ -42,6 +41,12 @@ func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
 			cycle(*listed), tree, cycle(*highest))
 	}
 	return n, nil
+}
+
+func recoverAs(err *error) {
+	if p := recover(); p != nil {
+		*err = fmt.Errorf("it is damaged: %v", p)
+	}
 }
 
 // cycle is a key's number, which TKey::Keep stores negated.
@@ -89,7 +94,7 @@ func (headed) Close() error { return nil }
 func open(r io.ReaderAt, size int64) (*riofs.File, error) {
 	const headerSize, firstLargeVersion = 64, 1_000_000
 	h := headed{io.NewSectionReader(r, 0, size), make([]byte, headerSize)}
-	if _, err := h.SectionReader.ReadAt(h.header, 0); err != nil || string(h.header[:4]) != "root" {
+	if _, err := h.SectionReader.ReadAt(h.header, 0); err != nil || string(h.header[:4]) != magic {
 		return nil, errors.New("it is not a ROOT file")
 	}
 	end, seekInfo := int64(binary.BigEndian.Uint32(h.header[12:])), h.header[37:41]

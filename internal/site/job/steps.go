@@ -28,6 +28,9 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 			return a.plan.During(step, err)
 		}
 		took = time.Since(start)
+		if err := repeatedTree(a.progress.Done, done); err != nil {
+			return err
+		}
 		a.finish(done)
 		// A piece's last step is saved by its part.
 		if end, _ := a.span.Limit(); done.End < end || a.plan.Merges() && !a.leavesPart() {
@@ -49,11 +52,19 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 		done.Idle = new(a.counted.Idle(step, done.End))
 		done.Outputs, err = a.runEntries(ctx, step, done.End)
 	}
+	if err == nil && a.counted.IsPart(step, done.End) {
+		done.Copied, err = a.copiedTrees(ctx, step, done.Outputs)
+	}
 	return done, err
 }
 
 // joinSteps makes the job's outputs from those of all its steps.
 func (a *Attempt) joinSteps(ctx context.Context) ([]outputs.File, error) {
+	for i, done := range a.progress.Done { // those of different pieces first meet here
+		if err := repeatedTree(a.progress.Done[:i], done); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case a.plan.Merges():
 		merged, err := a.merge(ctx)

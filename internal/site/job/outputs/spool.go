@@ -45,6 +45,21 @@ func (f File) Open() (io.ReadCloser, error) {
 	return f.Stamp.Open()
 }
 
+// Copy writes some of the file's bytes. They are not checked.
+func (f File) Copy(w io.Writer, offset, length int64) error {
+	var bytesOf io.ReaderAt = bytes.NewReader(f.Data)
+	if f.Path != "" {
+		file, err := os.Open(f.Path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		bytesOf = file
+	}
+	_, err := io.CopyN(w, io.NewSectionReader(bytesOf, offset, length), length)
+	return err
+}
+
 // Place makes the file appear at path, for programs to read.
 func (f File) Place(path string) (placed local.Stamp, err error) {
 	if f.Path != "" {

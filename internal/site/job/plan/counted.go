@@ -62,3 +62,9 @@ func (s *Sizers) Use(b *api.Binding, f func(*entries.Sizer)) {
 	}
 	f(s.new[key])
 }
+
+// IsPart reports whether the steps from step up to end have some of the input's entries, and not all.
+func (c Counted) IsPart(step, end int) bool {
+	first, last := c.Between(step, end)
+	return first < last && last-first < c.Entries
+}

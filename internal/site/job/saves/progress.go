@@ -23,12 +23,19 @@ type Finished struct {
 	End     int      `json:"end"`
 	Skipped *LeftOut `json:"skipped,omitempty"`
 	// Idle says whether its steps had no entries, so that the program was not run. An earlier release's save does not say.
-	Idle *bool `json:"idle,omitempty"`
+	Idle   *bool   `json:"idle,omitempty"`
+	Copied *Copied `json:"copied,omitempty"`
 	// As of its end, for going back to it:
 	Printed [2]int64      `json:"printed"` // on stdout and stderr
 	Ran     time.Duration `json:"ran_ns"`
 
 	Outputs []outputs.File `json:"-"` // the parcel has them
+}
+
+// Copied says of which trees of its input a run has returned a whole copy, though it was given only a range of that input.
+type Copied struct {
+	Input string   `json:"input"`
+	Trees []string `json:"trees"`
 }
 
 // WasIdle reports whether the program was not run.

@@ -1,0 +1,80 @@
+package entries
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func fileOf(data []byte) File {
+	return File{int64(len(data)), func(w io.Writer, offset, length int64) error {
+		_, err := w.Write(data[offset : offset+length])
+		return err
+	}}
+}
+
+func TestACopyOfATreeIsToldFromARangesOwn(t *testing.T) {
+	var c Counter
+	names, _ := filepath.Glob("testdata/skims/[co]*.root")
+	if len(names) < 20 {
+		t.Fatalf("the skims are %q", names)
+	}
+	for _, source := range []string{"source-tree", "source-rntuple"} {
+		for _, name := range names {
+			var want []string
+			if strings.HasPrefix(filepath.Base(name), "copy") {
+				want = []string{"Runs"}
+			}
+			got, err := c.Copies(t.Context(), fileOf(read(t, "testdata/skims/"+source+".root")), fileOf(read(t, name)))
+			if err != nil || !slices.Equal(got, want) {
+				t.Errorf("%s of %s has copied %q, %v", name, source, got, err)
+			}
+		}
+	}
+}
+
+func TestAFileIsACopyOfAllItsTreesThatHaveEntries(t *testing.T) {
+	got, err := new(Counter).Copies(t.Context(), fileOf(read(t, "testdata/zlib.root")), fileOf(read(t, "testdata/lzma.root")))
+	if want := []string{"Columns", "Events", "Tuple", "deep/Runs"}; err != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestADamagedOutputIsNoErrorButAFailedReadIs(t *testing.T) {
+	var c Counter
+	source, skim := fileOf(read(t, "testdata/skims/source-tree.root")), read(t, "testdata/skims/copy-snapshot-rntuple.root")
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		damaged := slices.Clone(skim)
+		for range 3 {
+			damaged[rng.IntN(len(damaged))] = byte(rng.Uint32())
+		}
+		if _, err := c.Copies(t.Context(), source, fileOf(damaged)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	source.Fetch = func(io.Writer, int64, int64) error { return io.ErrNoProgress }
+	if _, err := c.Copies(t.Context(), source, fileOf(skim)); !errors.Is(err, io.ErrNoProgress) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// BenchmarkLookingForCopies gives what a range pays for each ROOT file that it returns.
+func BenchmarkLookingForCopies(b *testing.B) {
+	var c Counter
+	source := fileOf(read(b, "testdata/skims/source-tree.root"))
+	for _, name := range []string{"own-name-tree", "copy-tree"} {
+		skim := fileOf(read(b, "testdata/skims/"+name+".root"))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := c.Copies(b.Context(), source, skim); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
