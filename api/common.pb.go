@@ -767,6 +767,7 @@ type Program struct {
 	EntriesPerStep uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"` // 0 has the pilot size each run to about save_every_s
 	DiscardFiles   bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`         // without outputs, keep none of the files that the program makes
 	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
+	WholeReads     bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`               // with stream: a run fails if it leaves any response before its end
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -909,6 +910,13 @@ func (x *Program) GetDiscardFiles() bool {
 func (x *Program) GetStayUp() bool {
 	if x != nil {
 		return x.StayUp
+	}
+	return false
+}
+
+func (x *Program) GetWholeReads() bool {
+	if x != nil {
+		return x.WholeReads
 	}
 	return false
 }
@@ -1295,7 +1303,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
-	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\"\xa3\x04\n" +
+	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\"\xc4\x04\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1318,7 +1326,9 @@ const file_api_common_proto_rawDesc = "" +
 	"\aentries\x18\x14 \x01(\tR\aentries\x12(\n" +
 	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12#\n" +
 	"\rdiscard_files\x18\x1e \x01(\bR\fdiscardFiles\x12\x17\n" +
-	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
+	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x12\x1f\n" +
+	"\vwhole_reads\x18< \x01(\bR\n" +
+	"wholeReads\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x05\n" +

@@ -703,6 +703,7 @@ type Usage struct {
 	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                     // if set, it has given up this step and all later ones, and will not merge
 	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`               // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
 	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"`    // with unsaved: no cache or store would ever take a save of its size
+	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`            // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -845,6 +846,13 @@ func (x *Usage) GetFailedEnd() uint32 {
 func (x *Usage) GetSaveTooLarge() bool {
 	if x != nil {
 		return x.SaveTooLarge
+	}
+	return false
+}
+
+func (x *Usage) GetResumedLog() bool {
+	if x != nil {
+		return x.ResumedLog
 	}
 	return false
 }
@@ -2511,7 +2519,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xf2\x03\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\x93\x04\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2533,7 +2541,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
 	"\n" +
 	"failed_end\x18\x16 \x01(\rR\tfailedEnd\x12$\n" +
-	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLargeJ\x04\b\a\x10\b\"\x96\x03\n" +
+	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLarge\x12\x1f\n" +
+	"\vresumed_log\x18< \x01(\bR\n" +
+	"resumedLogJ\x04\b\a\x10\b\"\x96\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
