@@ -1,0 +1,116 @@
+package retry
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// A Past is what the log has of a job that is whole, or of one piece of it. Any number of its attempts may be live.
+type Past struct {
+	Own    []*api.Attempt // the piece's, oldest first
+	Job    []*api.Attempt // those and the other pieces'
+	First  uint32         // the piece's first step
+	Merges bool           // it joins the other pieces' parts
+	Tries  uint32
+	SavedS float64 // the most run time that a save has covered
+
+	HardTime bool // running out of time fails it
+	MaySkip  bool // it has several steps, of which some may be left out
+}
+
+// Recast returns a copy of a report with another cause.
+func Recast(r *api.Report, c api.Cause, reason string) *api.Report {
+	r = proto.CloneOf(r)
+	r.Outcome, r.Cause, r.Reason = Outcome(c), c, reason
+	return r
+}
+
+// Doubtful reports whether Judge may change a report, so that the past need not be read for any other.
+func Doubtful(r *api.Report) bool {
+	c := CauseOf(r)
+	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME
+}
+
+// Judge returns the report to log for a live attempt: its pilot's, unless the past puts the blame elsewhere.
+func (p *Past) Judge(r *api.Report) *api.Report {
+	switch c := CauseOf(r); {
+	case c == api.Cause_CAUSE_OUT_OF_TIME && p.spares(r):
+		r = Recast(r, api.Cause_CAUSE_SPARED, fmt.Sprintf("%.200s%s", r.GetReason(), spared06))
+		r.Usage = cmp.Or(r.GetUsage(), &api.Usage{})
+		r.Usage.FailedEnd = r.GetUsage().GetNextStep() + 1
+	case c == api.Cause_CAUSE_UNEXPLAINED && r.GetUsage().GetSavedS() <= p.SavedS:
+		if faults := p.faultsSinceSave(); faults >= rules[c].times {
+			return Recast(r, api.Cause_CAUSE_PROGRAM, fmt.Sprintf("%s (%d earlier attempts got no further)", r.GetReason(), faults))
+		}
+	}
+	return r
+}
+
+func (p *Past) faultsSinceSave() (faults int) {
+	for _, a := range slices.Backward(p.Own) {
+		if BlameOf(a) >= IfShared {
+			faults++
+		}
+		if a.GetUsage().GetSaveSerial() > 0 {
+			break
+		}
+	}
+	return faults
+}
+
+// spares reports whether running out of time would fail the job for what may be a machine that hangs its jobs. That is
+// a last try, with no new step finished, of a job that has failed on another machine in good time.
+func (p *Past) spares(r *api.Report) bool {
+	here, step := p.attempt(r.GetId()), r.GetUsage().GetNextStep()
+	if here == nil || p.Tries < Tries-1 || p.HardTime {
+		return false
+	}
+	began, spared := p.First, 0
+	for _, a := range p.Own {
+		at := a.GetUsage().GetNextStep()
+		if began = max(began, at); CauseOf(a) == api.Cause_CAUSE_SPARED && at == step {
+			spared++
+		}
+	}
+	elsewhere := p.apartFrom(here)
+	return spared < rules[api.Cause_CAUSE_SPARED].times && step <= began && slices.ContainsFunc(p.Job, func(a *api.Attempt) bool {
+		return programFailed(a) && CauseOf(a) != api.Cause_CAUSE_SPARED && elsewhere(a)
+	})
+}
+
+func (p *Past) attempt(id *api.AttemptID) *api.Attempt {
+	for _, a := range p.Job {
+		if a.GetId().GetAttempt() == id.GetAttempt() && a.GetId().GetPiece() == id.GetPiece() {
+			return a
+		}
+	}
+	return nil
+}
+
+func programFailed(a *api.Attempt) bool { return BlameOf(a) == IfDisproved }
+
+// Regained reports whether an interrupted attempt saved more than the last that saved, but not more than was saved before a loss.
+func (p *Past) Regained(u *api.Usage) bool {
+	for _, a := range slices.Backward(p.Own) {
+		if last := a.GetUsage(); last.GetSaves() > 0 {
+			return u.GetSaves() > 0 && last.GetSavedS() < u.GetSavedS() && u.GetSavedS() <= p.SavedS
+		}
+	}
+	return false
+}
+
+// Disproves reports whether a finished attempt shows that an earlier one of its piece failed by the fault of its machine.
+// It proves nothing of steps that it left out or did not have.
+func Disproves(finished *api.Attempt, skipped []*api.Skipped, earlier *api.Attempt) bool {
+	if !programFailed(earlier) {
+		return BlameOf(earlier) != Blameless
+	}
+	step := earlier.GetUsage().GetNextStep()
+	return (finished.GetOutcome() != api.Outcome_OUTCOME_PIECE_DONE || step < finished.GetEndStep()) &&
+		!slices.ContainsFunc(skipped, func(s *api.Skipped) bool { return max(s.GetEndStep(), s.GetStep()+1) > step })
+}
