@@ -61,12 +61,14 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 		return nil, err
 	}
 	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
-	binding.Confirmed, binding.AwaitStores = piece.Confirmed(id), piece.MovesForStores() > 0
+	past := piece.Past()
+	final := past.FinalOnReach(id.GetAttempt())
+	binding.Confirmed, binding.AwaitStores = past.Confirmed(id), past.AwaitsStores()
 	if !piece.Whole() {
-		binding.Piece = b.piece(id, piece)
+		binding.Piece = b.piece(piece, final)
 	}
 	settings := b.directory.GetLayout().GetSettings()
-	binding.YieldAfterS = yieldAfterS(piece.Earlier, b.directory)
+	binding.YieldAfterS = past.YieldAfter(b.directory.Lease().Seconds(), settings.GetMaxWaitS())
 	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
 	if settings.GetMaxOutputBytes() > 0 {
 		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
@@ -79,7 +81,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	binding.OutputCapability = b.keys.Sign(auth.Store, output)
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
 		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
-		binding.Resume = b.resumes(id, piece.Earlier)
+		binding.Resume = b.resumes(id, piece.Earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
 		if len(binding.Resume) > 0 && v.Progress.GetAttemptFloor() > 0 {
 			binding.Resume[0].Oldest = piece.Earlier[0].GetAttempt().GetId().GetAttempt()
@@ -89,7 +91,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 }
 
 // piece tells a pilot which steps to run, and where the job's parts go or are.
-func (b *Builder) piece(id *api.AttemptID, p *queue.Piece) *api.Piece {
+func (b *Builder) piece(p *queue.Piece, final bool) *api.Piece {
 	job := p.Job
 	piece := &api.Piece{
 		EndStep: p.End, Steps: uint32(job.Steps.Count()), FirstInput: uint32(p.From),
@@ -110,7 +112,7 @@ func (b *Builder) piece(id *api.AttemptID, p *queue.Piece) *api.Piece {
 		piece.Parts = job.Parts()
 		waited := waitedS(p.Earlier, lastPartMs(job))
 		for _, part := range piece.Parts {
-			part.WaitedS, part.Heard = waited, b.heard(id, p.Earlier, part.GetRegion())
+			part.WaitedS, part.Heard = waited, b.heard(final, part.GetRegion())
 		}
 	}
 	for _, part := range piece.GetParts() {
@@ -171,7 +173,7 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 
 // resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.
 // What came before a failure of the program is kept too: the next try goes on from its last save.
-func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*api.Resume) {
+func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (resumes []*api.Resume) {
 	var savedMs int64
 	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
@@ -195,7 +197,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 	}
 	if len(resumes) > 0 {
 		resumes[0].WaitedS = waitedS(earlier, savedMs)
-		resumes[0].Heard = b.heard(id, earlier, slices.Collect(maps.Keys(named))...)
+		resumes[0].Heard = b.heard(final, slices.Collect(maps.Keys(named))...)
 	}
 	return resumes
 }

@@ -23,7 +23,7 @@ func TestTheLastSaveIsNamedAfterManyAttemptsThatSavedNothing(t *testing.T) {
 			add("west", api.Outcome_OUTCOME_LOST, 0)
 			add("west", api.Outcome_OUTCOME_SYSTEM_FAULT, 0)
 		}
-		resumes := b.resumes(&api.AttemptID{Attempt: 62}, earlier)
+		resumes := b.resumes(&api.AttemptID{Attempt: 62}, earlier, false)
 		var caches []string
 		for _, r := range resumes {
 			for _, n := range r.GetCaches() {

@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 )
 
 func TestAFewPilotsAfterEachSaveAreToldWhichServersAreUp(t *testing.T) {
@@ -21,19 +22,21 @@ func TestAFewPilotsAfterEachSaveAreToldWhichServersAreUp(t *testing.T) {
 	// An attempt saved (s), was lost (l), could not reach the servers (r), or has been forgotten.
 	for story, told := range map[string]bool{"s": true, "sllll": true, "srlr": true, "srlrr": false, "srrrs": true, "s--r": false, "s---srr": true} {
 		var earlier []*queue.Run
+		var past retry.Past
 		for i, what := range story {
 			a := &api.Attempt{Id: &api.AttemptID{Attempt: uint32(i + 1)}, Region: "east", Outcome: api.Outcome_OUTCOME_LOST}
 			switch what {
 			case 's':
 				a.Usage = &api.Usage{Saves: 1}
 			case 'r':
-				a.Outcome, a.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, api.OutOfReachReason
+				a.Outcome, a.Cause = api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_OUT_OF_REACH
 			case '-':
 				continue
 			}
-			earlier = append(earlier, &queue.Run{Attempt: a})
+			earlier, past.Own = append(earlier, &queue.Run{Attempt: a}), append(past.Own, a)
 		}
-		heard := b.resumes(&api.AttemptID{Attempt: uint32(len(story) + 1)}, earlier)[0].GetHeard()
+		next := uint32(len(story) + 1)
+		heard := b.resumes(&api.AttemptID{Attempt: next}, earlier, past.FinalOnReach(next))[0].GetHeard()
 		if told && !slices.Equal(heard, []string{"cache", "store"}) || !told && heard != nil {
 			t.Errorf("after %s it is told of %v", story, heard)
 		}

@@ -16,7 +16,7 @@ func TestTheWaitForASaveIsCountedOverAllAttemptsSinceIt(t *testing.T) {
 			Id: &api.AttemptID{Attempt: uint32(n)}, Outcome: api.Outcome_OUTCOME_STOPPED, Usage: &api.Usage{Saves: saves},
 			StartedMs: int64(n) * 100_000, EndedMs: int64(n)*100_000 + 10_000,
 		}})
-		return NewBuilder(nil, nil, &api.Directory{}).resumes(&api.AttemptID{Attempt: uint32(n + 1)}, earlier)[0].GetWaitedS()
+		return NewBuilder(nil, nil, &api.Directory{}).resumes(&api.AttemptID{Attempt: uint32(n + 1)}, earlier, false)[0].GetWaitedS()
 	}
 	for i, c := range []struct {
 		saves uint32

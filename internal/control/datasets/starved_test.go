@@ -17,7 +17,7 @@ func TestAJobWhoseInputDoesNotComeGivesUpItsSlot(t *testing.T) {
 	task := g.Run("submit", "--stream", "--dataset", dataset, "--", "curl", "-s", "{input}")
 	g.Eventually("the job to give up its slot and stay in the queue", func() bool {
 		why := g.Run("why", task+".0")
-		return strings.Contains(why, api.StarvedReason) && strings.Contains(why, "it waits for data")
+		return strings.Contains(why, "it gave up its slot") && strings.Contains(why, "it waits for data")
 	})
 	b.down.Store(false)
 	g.prints(task, "events")

@@ -8,6 +8,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/dial"
 )
@@ -122,7 +123,15 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	if r.logTrim(a, report.GetUsage()) {
 		r.sched.Trimmed(a.id, a.end)
 	}
-	op.Regained = r.regained(a, report)
+	if a.cause = retry.CauseOf(report); a.cause != api.Cause_CAUSE_UNSPECIFIED {
+		if r.Known(queue.Nights) {
+			op.Cause = a.cause
+		}
+		if report.GetUsage().GetSaves() > 0 {
+			past := r.past(a)
+			op.Regained = past != nil && past.Regained(report.GetUsage())
+		}
+	}
 	var finished *schedule.Usage
 	if queue.Finished(report.GetOutcome()) {
 		finished = new(usage(report.GetUsage()))
@@ -146,6 +155,7 @@ func usage(u *api.Usage) schedule.Usage {
 	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep()}
 }
 
-func (r *reconciler) lose(a *attempt, reason string) {
-	r.end(a, &queue.Op{Report: &api.Report{Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_LOST, Reason: reason, Usage: a.usage}})
+// abort ends an attempt on the leader's own word.
+func (r *reconciler) abort(a *attempt, cause api.Cause, reason string) {
+	r.end(a, &queue.Op{Report: &api.Report{Id: wireID(a.id), Outcome: retry.Outcome(cause), Cause: cause, Reason: reason, Usage: a.usage}})
 }

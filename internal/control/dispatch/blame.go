@@ -1,86 +1,47 @@
 package dispatch
 
 import (
-	"fmt"
-	"slices"
-
-	"google.golang.org/protobuf/proto"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 )
 
-// One attempt seldom shows whether a fault is the machine's or the job's. A pilot is blamed when its own disk says so,
-// when another user's work fails on it too, or when a job that failed on it succeeds elsewhere. A job is blamed when the fault follows it.
+// strikesToRest is how many jobs in a row a pilot may spoil before it is rested.
+const strikesToRest = 3
 
-const (
-	// strikesToRest is how many jobs in a row a pilot may spoil before it is rested.
-	strikesToRest = 3
-	// freeFaults is how many unexplained faults in a row, with no save between, cost a job no try.
-	// The scheduler moves it to another host after each, if there is one.
-	freeFaults = 5
-)
+// past reads what the log has of the steps that a runs, or returns nil if its task has been removed.
+func (r *reconciler) past(a *attempt) *retry.Past {
+	if j := r.job(a.id.JobID); j != nil {
+		return j.Piece(a.id.Piece, a.end).Past()
+	}
+	return nil
+}
 
-// attribute returns the report to log for a: the pilot's, unless the job's history puts the blame elsewhere.
+// attribute returns the report to log for a: the pilot's, unless the stores' size or the job's past puts the blame elsewhere.
 func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
-	a.diskFault = report.GetFault() == api.Fault_FAULT_MACHINE
 	if o := report.GetOutcome(); r.tooLarge(a) && (o == api.Outcome_OUTCOME_SYSTEM_FAULT || o == api.Outcome_OUTCOME_RECLAIMED) {
-		failure := proto.CloneOf(report)
-		failure.Outcome, failure.Reason = api.Outcome_OUTCOME_FAILED, r.tooLargeWords(a)+": split the work into more jobs"
-		return failure
+		return retry.Recast(report, api.Cause_CAUSE_PROGRAM, r.tooLargeWords(a)+": split the work into more jobs")
 	}
-	late := report.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME
-	if a.ending || !late && report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
-		return report
-	}
-	j := r.job(a.id.JobID)
-	if j == nil {
-		return report
-	}
-	piece := j.Piece(a.id.Piece, a.end)
-	if late {
-		if spared := piece.Spare(report); spared != nil {
-			return spared
-		}
-		return report
-	}
-	if report.GetUsage().GetSavedS() > piece.SavedS {
-		return report
-	}
-	faults := 0
-	for _, run := range slices.Backward(piece.Earlier) {
-		earlier := run.GetAttempt()
-		if earlier.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT && !queue.PassedOn(earlier) {
-			faults++
-		}
-		if earlier.GetUsage().GetSaveSerial() > 0 {
-			break
+	if !a.ending && retry.Doubtful(report) {
+		if past := r.past(a); past != nil {
+			return past.Judge(report)
 		}
 	}
-	if faults < freeFaults {
-		return report
-	}
-	failure := proto.CloneOf(report)
-	failure.Outcome = api.Outcome_OUTCOME_FAILED
-	failure.Reason = fmt.Sprintf("%s (%d earlier attempts got no further)", report.GetReason(), faults)
-	return failure
+	return report
 }
 
 // judge counts an ended attempt for or against its pilot.
 func (r *reconciler) judge(a *attempt, ended *api.Attempt) {
 	p := a.pilot
-	switch ended.GetOutcome() {
-	case api.Outcome_OUTCOME_SUCCEEDED, api.Outcome_OUTCOME_PIECE_DONE:
+	// The log has no cause while a member is of release 0.6.
+	switch blame := retry.BlameOf(&api.Report{Outcome: ended.GetOutcome(), Cause: a.cause, Usage: ended.GetUsage()}); {
+	case queue.Finished(ended.GetOutcome()):
 		p.strikes, p.spoiltFor, p.site.fault = 0, "", ""
-	case api.Outcome_OUTCOME_SYSTEM_FAULT:
-		if queue.PassedOn(ended) {
-			return
-		}
-		if a.diskFault || p.spoiltFor != "" && p.spoiltFor != a.task.User {
+	case blame >= retry.IfShared:
+		if blame == retry.AtOnce || p.spoiltFor != "" && p.spoiltFor != a.task.User {
 			r.strike(p, ended.GetReason())
 		}
 		p.spoiltFor = a.task.User
-	default:
 	}
 }
 
@@ -98,23 +59,4 @@ func (r *reconciler) strike(p *pilot, reason string) {
 	p.site.faultUntil = p.restUntil + r.lease()
 	r.disenrol(p)
 	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
-}
-
-// regained reports whether an interrupted attempt saved more than the last that saved, but not more than was saved before a loss.
-func (r *reconciler) regained(a *attempt, report *api.Report) bool {
-	u := report.GetUsage()
-	if u.GetSaves() == 0 || queue.Finished(report.GetOutcome()) {
-		return false
-	}
-	j := r.job(a.id.JobID)
-	if j == nil {
-		return false
-	}
-	piece := j.Piece(a.id.Piece, a.end)
-	for _, run := range slices.Backward(piece.Earlier) {
-		if last := run.GetAttempt().GetUsage(); last.GetSaves() > 0 {
-			return last.GetSavedS() < u.GetSavedS() && u.GetSavedS() <= piece.SavedS
-		}
-	}
-	return false
 }

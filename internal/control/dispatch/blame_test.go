@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 )
 
 func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T) {
@@ -13,9 +14,9 @@ func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T)
 		t.Run(fault.String(), func(t *testing.T) {
 			g := start(t, nil)
 			task, p := g.submit(1), g.pilot("p")
-			for attempt := range 5 + queue.Tries {
+			for attempt := range 5 + retry.Tries {
 				report := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Fault: fault, Reason: "something new"}
-				last := attempt == 4+queue.Tries
+				last := attempt == 4+retry.Tries
 				p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}, Leaving: last}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
 			}
 			g.eventually("the job is "+want, func() bool { return g.job(task).State == want })

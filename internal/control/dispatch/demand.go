@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/auth"
 )
@@ -72,7 +73,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		}
 		f.steady = !m.Reclaimable && req.GetLendable() > 0
 		r.sched.SetSupply(key, m, int(req.GetLendable()))
-		m.Place = place(at.name, "", "")
+		m.Place = retry.Place(at.name, "", "")
 		if !r.storesFull && !at.draining {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
 			r.repack(site.GetRegion())
@@ -105,7 +106,7 @@ func (f *factory) likely(site string, m schedule.Machine) (machines []schedule.M
 	for i, b := range f.recent {
 		if !slices.Contains(f.recent[:i], b) {
 			next := m
-			next.Place, next.User = place(site, b.host, ""), cmp.Or(m.User, b.user)
+			next.Place, next.User = retry.Place(site, b.host, ""), cmp.Or(m.User, b.user)
 			next.OneUser = next.User != ""
 			machines = append(machines, next)
 		}

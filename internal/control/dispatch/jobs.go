@@ -24,11 +24,11 @@ type attempt struct {
 	redoesTo   uint32  // if set, the inputs of earlier steps are pinned, in case it has to do them again
 	bound      float64 // when
 	logged     bool
-	ending     bool // its end is on its way to the log
-	diskFault  bool // its pilot has reported that its disk is full or failing
-	displaced  bool // it is to save and leave
-	seen       bool // its pilot has listed it
-	listed     bool // in the pilot's newest request
+	ending     bool      // its end is on its way to the log
+	cause      api.Cause // of that end
+	displaced  bool      // it is to save and leave
+	seen       bool      // its pilot has listed it
+	listed     bool      // in the pilot's newest request
 
 	stuckSince float64     // its pilot's trouble has held it up since then, if this is set
 	stuck      api.Trouble // set once its job is offered to others for that

@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 )
 
 func TestAJobThatRanOutOfTimeTwiceGoesBackToWhereItHadLess(t *testing.T) {
@@ -18,15 +19,15 @@ func TestAJobThatRanOutOfTimeTwiceGoesBackToWhereItHadLess(t *testing.T) {
 	j := queue.NewJob(info, &queue.Plan{}, history)
 	j.Task = &queue.View{Info: info}
 	u := unit(1, j.Piece(0, 1))
-	if len(u.Avoid) != 2 || u.Outgrew != 1 || slices.Index(u.Avoid, place("", "first", "")) != 0 {
+	if len(u.Avoid) != 2 || u.Outgrew != 1 || slices.Index(u.Avoid, retry.Place("", "first", "")) != 0 {
 		t.Errorf("it avoids %v, of which it outgrew %d", u.Avoid, u.Outgrew)
 	}
 }
 
 func TestAPlaceWhereAJobMissedItsDataIsNoFailureUntilItsProgressIsAtStake(t *testing.T) {
 	failed := &api.Attempt{Outcome: api.Outcome_OUTCOME_FAILED}
-	noSoftware := &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: api.NoSoftwareReason}
-	cutOff := &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: api.OutOfReachReason}
+	noSoftware := &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_NO_SOFTWARE}
+	cutOff := &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Cause: api.Cause_CAUSE_OUT_OF_REACH}
 	for _, c := range []struct {
 		attempts []*api.Attempt
 		want     string // the hosts, by number, with the misses after the bar
@@ -37,7 +38,7 @@ func TestAPlaceWhereAJobMissedItsDataIsNoFailureUntilItsProgressIsAtStake(t *tes
 	} {
 		history := &queue.History{}
 		for i, a := range c.attempts {
-			a = &api.Attempt{Id: &api.AttemptID{Attempt: uint32(i + 1)}, Host: strconv.Itoa(i + 1), Outcome: a.GetOutcome(), Reason: a.GetReason()}
+			a = &api.Attempt{Id: &api.AttemptID{Attempt: uint32(i + 1)}, Host: strconv.Itoa(i + 1), Outcome: a.GetOutcome(), Cause: a.GetCause()}
 			history.Runs = append(history.Runs, &queue.Run{Attempt: a})
 		}
 		info := &queue.Info{Spec: &api.TaskSpec{Program: &api.Program{}}}

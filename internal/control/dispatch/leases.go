@@ -64,7 +64,7 @@ func (r *reconciler) checkLease(p *pilot) {
 	case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
 		for _, a := range p.attempts {
 			if a.logged {
-				r.lose(a, "its pilot fell silent")
+				r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
 			}
 		}
 	default:

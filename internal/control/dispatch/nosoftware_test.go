@@ -13,7 +13,7 @@ func TestAJobWhoseSoftwareDidNotComeTriesAnotherPilot(t *testing.T) {
 	g.submit(1)
 	busy := sound.take()
 
-	gaveUp := &api.SyncRequest{Reports: []*api.Report{{Id: first.Id, Outcome: api.Outcome_OUTCOME_STOPPED, Reason: api.NoSoftwareReason}}}
+	gaveUp := &api.SyncRequest{Reports: []*api.Report{{Id: first.Id, Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_NO_SOFTWARE}}}
 	bound := cutOff.until("the report is settled", gaveUp, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 }).Bindings
 	later := g.submit(1)
 	if len(bound) == 0 {

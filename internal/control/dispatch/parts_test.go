@@ -48,6 +48,6 @@ func TestAMergeThatCannotReachItsPartsKeepsThemForAFewMoreTries(t *testing.T) {
 		if parts := b.GetPiece().GetParts(); len(parts) != 2 || (len(parts[0].GetHeard()) > 0) != (try < 3) {
 			t.Fatalf("%v is bound as %v", b.GetId(), b.GetPiece())
 		}
-		p.tell(&api.Report{Id: b.GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: api.OutOfReachReason})
+		p.tell(&api.Report{Id: b.GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Cause: api.Cause_CAUSE_OUT_OF_REACH})
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -157,7 +158,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		switch {
 		case a.listed || !a.logged || a.ending:
 		case a.seen:
-			r.lose(a, "its pilot dropped it without a report")
+			r.abort(a, api.Cause_CAUSE_LOST, "its pilot dropped it without a report")
 		case p.request.GetLeaving() || r.troubled[p]:
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:
@@ -313,7 +314,7 @@ func (r *reconciler) enrol(p *pilot) {
 	if takesWork {
 		m := machine(req.GetMachine(), p.region)
 		m.Site, m.Tags = p.site.name, p.site.vouch(m.Tags)
-		m.Place, m.User = place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
+		m.Place, m.User = retry.Place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
 			m.Deadline = p.heard + req.GetTimeLeftS()
 		}

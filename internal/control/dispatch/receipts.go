@@ -38,7 +38,8 @@ func (s *Service) vetReports(ctx context.Context, asks []*api.Ask) {
 			request.Reports = slices.DeleteFunc(request.Reports, func(r *api.Report) bool { return r == report })
 			request.Held = append(request.Held, report.AsUpload())
 		case queue.Finished(report.GetOutcome()):
-			report.Stored, report.Outcome, report.Reason = nil, api.Outcome_OUTCOME_SYSTEM_FAULT, "the stores lost its output before it could commit"
+			report.Stored, report.Outcome, report.Cause = nil, api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_GRID
+			report.Reason = "the stores lost its output before it could commit"
 		default:
 			report.Stored = nil
 		}

@@ -26,7 +26,7 @@ func withPilot(t *testing.T) (r *reconciler, p *pilot, spoil func(jobs int)) {
 	p = r.pilot(1, &api.Claims{Name: "p", Site: "s0", Region: "r0"})
 	return r, p, func(jobs int) {
 		for range jobs {
-			r.judge(&attempt{pilot: p, task: &queue.Task{User: "ada"}, diskFault: true}, &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: "no space left"})
+			r.judge(&attempt{pilot: p, task: &queue.Task{User: "ada"}, cause: api.Cause_CAUSE_MACHINE}, &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: "no space left"})
 		}
 	}
 }

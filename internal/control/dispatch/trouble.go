@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 )
 
 // A pilot that is alive but gets nowhere says so, and gets no work meanwhile. Attempts that stay stuck on it become
@@ -16,12 +15,6 @@ import (
 const (
 	// stuckForLeases is how long an attempt is left to a pilot that has said that it is stuck.
 	stuckForLeases = 2
-	// blindMoves is how often a job may move to any pilot for want of stores. The next one may be cut off too.
-	blindMoves = 2
-	// mostMoves is how often it may move for that at all, which is far from the losses at which a job fails.
-	mostMoves = 10
-	// unrunMoves is how many more of each it has while it waits for a store before it starts, when a move loses no work.
-	unrunMoves = 10
 	// mostReprieves bounds how long pilots that keep falling ill and recovering can hold up another's job.
 	mostReprieves = 10
 	// troubledShown is how many such pilots get a line each among the grid's problems.
@@ -34,7 +27,7 @@ func troubleWords(t api.Trouble) string {
 	case api.Trouble_TROUBLE_DISK:
 		return "has a disk that takes no writes"
 	case api.Trouble_TROUBLE_STORES:
-		return "reaches only stores that can take nothing, or " + queue.NoStores
+		return "reaches only stores that can take nothing, or cannot reach any store"
 	default:
 		return "cannot work"
 	}
@@ -131,12 +124,8 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 		return nil, false
 	}
 	piece := j.Piece(a.id.Piece, a.end)
-	moves := piece.MovesForStores()
-	if a.phase == api.Held_PHASE_FETCHING {
-		moves -= unrunMoves
-	}
-	if moves < blindMoves || moves >= mostMoves {
-		return nil, moves < blindMoves
+	if may, anywhere := piece.Past().MayLeaveForStores(a.phase != api.Held_PHASE_FETCHING); anywhere || !may {
+		return nil, may
 	}
 	for name, s := range r.sites {
 		barred := slices.ContainsFunc(piece.Needs.GetTags(), func(tag string) bool {
@@ -151,16 +140,16 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 	return sites, sites != nil
 }
 
-func stuckReason(t api.Trouble) string { return "its pilot " + troubleWords(t) }
-
 // giveUp ends an orphan. One that was stuck is its machine's fault, so that its job keeps away from there.
 func (r *reconciler) giveUp(a *attempt) {
-	if a.stuck == api.Trouble_TROUBLE_UNSPECIFIED {
-		r.lose(a, "its pilot fell silent")
-		return
+	switch a.stuck {
+	case api.Trouble_TROUBLE_UNSPECIFIED:
+		r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
+	case api.Trouble_TROUBLE_STORES:
+		r.abort(a, api.Cause_CAUSE_NO_STORES, "its pilot "+troubleWords(a.stuck))
+	default:
+		r.abort(a, api.Cause_CAUSE_MACHINE, "its pilot "+troubleWords(a.stuck))
 	}
-	a.diskFault = true
-	r.end(a, &queue.Op{Report: &api.Report{Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: stuckReason(a.stuck), Usage: a.usage}})
 }
 
 // troubles has a line for each of the first pilots that get nowhere, and one for the rest.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/dial"
@@ -105,7 +104,7 @@ func (r *reconciler) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	r.admitJobSites(task, p.Needs)
 	u := unit(task, p)
 	// A new leader may hear the machine that it failed on before the others.
-	if slices.ContainsFunc(p.Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < r.began.UnixMilli() }) {
+	if len(u.Avoid) > 0 && slices.ContainsFunc(p.Past().Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < r.began.UnixMilli() }) {
 		u.AvoidsUntil = r.lease()/4 + dial.MatchmakerSilence.Seconds()
 	}
 	if skipped := r.skipped[task]; skipped != nil {
@@ -135,7 +134,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	u := schedule.Job{
 		ID:    schedule.AttemptID{JobID: schedule.JobID{Task: task, Job: j.Number, Piece: p.First}, Attempt: p.NextAttempt},
 		Needs: needs(p.Needs), Estimate: cmp.Or(p.Needs.GetEstimateS(), p.Needs.GetTimeS()), Saves: j.Saves,
-		Inputs: inputs(j.Files[p.From:p.To], j.Sizes[p.From:p.To]), Done: p.SavedS, Interrupted: len(p.Earlier),
+		Inputs: inputs(j.Files[p.From:p.To], j.Sizes[p.From:p.To]), Done: p.SavedS,
 		End: p.End, Steps: uint32(j.Steps.Count()), Share: 1, Room: p.Room,
 	}
 	u.Next, u.CutFrom = p.Progress()
@@ -146,9 +145,6 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	if j.Saves {
 		u.Needs.Time = timeToSave(p) // it can carry on elsewhere
 	}
-	if n := len(p.Earlier); n > 0 && p.Earlier[n-1].GetAttempt().GetUsage().GetUnsaved() != "" {
-		u.Saves = false // it went on with no saves kept, and may again
-	}
 	for i := range u.Inputs {
 		first, end := j.Steps.Reading(p.From + i)
 		u.Inputs[i].First, u.Inputs[i].End = uint32(first), uint32(end)
@@ -157,50 +153,17 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Share = share(p)
 	}
 	for _, run := range p.Earlier {
-		a := run.GetAttempt()
-		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
+		if a := run.GetAttempt(); j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
 			u.Resume = a.GetRegion()
 		}
-		if !j.Saves && !queue.CostsTry(a.GetOutcome()) {
-			u.Lost = append(u.Lost, max(usage(a.GetUsage()).Computed, 0))
-		}
-		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
-			u.Preempted++
-		}
-		u.Starved = u.Starved || a.Starved()
 	}
-	u.Avoid, u.Outgrew, u.Missed = avoided(p)
+	if len(j.Earlier) > 0 {
+		p.Past().Steer(&u)
+	}
 	if p.Merges() {
 		u.Resume = nearParts(j)
 	}
 	return u
-}
-
-// avoided returns where a piece has failed, beginning with the so many places that it only outgrew.
-// One where it ran out of time that had been raised already may hang its jobs, and is not among those.
-// It ends with the so many where it missed its software or its progress, unless one more miss would give that progress up.
-func avoided(p *queue.Piece) (places []schedule.Place, outgrew, missed int) {
-	var misses []schedule.Place
-	raised, final := false, binding.FinalOnReach(&api.AttemptID{Attempt: p.NextAttempt}, p.Earlier)
-	for _, a := range p.Avoided() {
-		at, late := place(a.GetSite(), a.GetHost(), a.GetPilot()), a.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME
-		switch {
-		case a.OutOfReach() && !final:
-			misses = append(misses, at)
-		case !queue.Outgrew(a) || late && raised:
-			places = append(places, at)
-		default:
-			places = slices.Insert(places, 0, at)
-			outgrew++
-		}
-		raised = raised || late
-	}
-	for _, run := range p.Earlier {
-		if a := run.GetAttempt(); a.GotNoSoftware() { // no region is told to fetch that, so only trying shows which can
-			misses = append(misses, place(a.GetSite(), a.GetHost(), a.GetPilot()))
-		}
-	}
-	return append(places, misses...), outgrew, len(misses)
 }
 
 // timeToSave is how long a job that saves must run before it can. With only steps that is one of them, since
@@ -250,10 +213,6 @@ func (a *attempt) unit(j *queue.Job) schedule.Job {
 
 func needs(n *api.Needs) schedule.Needs {
 	return schedule.Needs{Resources: n.GetResources().Vector(), Time: n.GetTimeS(), Tags: n.GetTags()}
-}
-
-func place(site, host, pilot string) schedule.Place {
-	return schedule.Place{Host: site + "/" + host, Pilot: pilot}
 }
 
 func inputs(files []uint64, sizes []int64) []schedule.Input {

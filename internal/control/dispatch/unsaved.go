@@ -1,12 +1,10 @@
 package dispatch
 
 import (
-	"slices"
-	"strings"
 	"sync"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/data/checkpoint"
 )
 
@@ -63,28 +61,17 @@ func (r *reconciler) hearUnsaved(a *attempt, was *api.Usage) {
 	}
 	r.unsaved.set(a, why != "")
 	justNow := a.usage.GetWallS()-a.keptUntil < checkpoint.WaitLeases*r.lease()
-	if !justNow || a.phase == api.Held_PHASE_UPLOADING || !strings.Contains(why, checkpoint.ErrTooLarge.Error()) {
+	if !justNow || a.phase == api.Held_PHASE_UPLOADING || !retry.SaveTooLarge(a.usage) {
 		return
 	}
 	j := r.job(a.wholeJob())
-	if j == nil || leftUnsaved(j.Piece(a.id.Piece, a.end)) {
+	if j == nil || !j.Piece(a.id.Piece, a.end).Past().MayLeaveUnsaved() {
 		return
 	}
 	u := a.unit(j)
 	saved := u.Saves
 	u.Saves, u.Done = false, u.Done+usage(a.usage).Computed
 	if saved && r.sched.BelongsOnSteady(r.taskSpec(a.task), u) {
-		r.end(a, &queue.Op{Report: &api.Report{
-			Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_STOPPED, Usage: a.usage,
-			Reason: "its saves are too large to keep, so it moves to a machine that is never reclaimed",
-		}})
+		r.abort(a, api.Cause_CAUSE_SAVE_TOO_LARGE, "its saves are too large to keep, so it moves to a machine that is never reclaimed")
 	}
-}
-
-// leftUnsaved reports whether an attempt at p has been stopped while its saves were too large.
-func leftUnsaved(p *queue.Piece) bool {
-	return slices.ContainsFunc(p.Earlier, func(run *queue.Run) bool {
-		a := run.GetAttempt()
-		return a.GetOutcome() == api.Outcome_OUTCOME_STOPPED && strings.Contains(a.GetUsage().GetUnsaved(), checkpoint.ErrTooLarge.Error())
-	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/checkpoint"
 )
@@ -38,7 +39,7 @@ func TestAJobIsMovedForItsLargeSavesOnlyOnce(t *testing.T) {
 		moved   bool
 	}{{api.Outcome_OUTCOME_STOPPED, large, true}, {api.Outcome_OUTCOME_STOPPED, "", false}, {api.Outcome_OUTCOME_LOST, large, false}} {
 		earlier := &queue.Run{Attempt: &api.Attempt{Outcome: c.outcome, Usage: &api.Usage{Unsaved: c.unsaved}}}
-		if leftUnsaved(&queue.Piece{Earlier: []*queue.Run{earlier, {}}}) != c.moved {
+		if (&retry.Past{Own: []*api.Attempt{earlier.GetAttempt(), {}}}).MayLeaveUnsaved() == c.moved {
 			t.Errorf("wrong about %+v", c)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -26,11 +27,6 @@ const (
 func (v Verdict) String() string { return [...]string{"accepted", "stale", "outdated"}[v] }
 
 const (
-	// Tries is how many times a job's program may fail.
-	Tries = 3
-	// A job fails after losing this many pilots in a row, or this many attempts, without saving any progress.
-	maxLostPilots = 50
-	maxLosses     = 500
 	// A task is held when this many jobs have failed alike and none has committed or failed otherwise.
 	// A small one is left to end: a hold would save little, and whether it came would depend on timing.
 	alikeFailures = 5
@@ -47,6 +43,7 @@ func (s *step) batch(b *Batch) []Verdict {
 		case op.GetBind() != nil:
 			verdicts[i] = s.bind(op.GetBind(), b)
 		case op.GetReport() != nil:
+			op.Report.Cause = op.GetCause()
 			verdicts[i] = s.report(op.GetReport(), true, op.GetRegained())
 		case op.GetUndo() != nil:
 			verdicts[i] = s.report(&api.Report{Id: op.GetUndo(), Outcome: api.Outcome_OUTCOME_LOST, Reason: "it never started"}, false, false)
@@ -244,58 +241,16 @@ func Finished(o api.Outcome) bool {
 	return o == api.Outcome_OUTCOME_SUCCEEDED || o == api.Outcome_OUTCOME_PIECE_DONE
 }
 
-// CostsTry reports whether an outcome is the program's fault.
-func CostsTry(o api.Outcome) bool {
-	return o >= api.Outcome_OUTCOME_FAILED && o <= api.Outcome_OUTCOME_OUT_OF_DISK
-}
-
 // count charges a job or a piece for the end of the last of its runs, and says why the job must fail, if it must.
 func (h *History) count(runs []*Run, progressed bool) (reason string) {
 	i := len(runs) - 1
-	a := runs[i].GetAttempt()
-	what := Describe(a)
-	switch {
-	case a.GetOutcome() == api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
-		return what
-	case CostsTry(a.GetOutcome()):
-		h.Tries++
-		if h.GetTries() >= Tries {
-			return fmt.Sprintf("%s (after %d tries)", what, h.GetTries())
-		}
-		h.raise(a.GetOutcome())
-	case !progressed:
-		h.Losses++
-		if i == 0 || runs[i-1].GetIncarnation() != runs[i].GetIncarnation() {
-			h.LostPilots++
-		}
-		if h.GetLostPilots() >= maxLostPilots || h.GetLosses() >= maxLosses {
-			return fmt.Sprintf("was interrupted %d times in a row without saving progress; the last time: %s", h.GetLosses(), what)
-		}
+	c := retry.Counts{
+		Tries: h.GetTries(), Losses: h.GetLosses(), LostPilots: h.GetLostPilots(),
+		MemoryRaises: h.GetMemoryRaises(), TimeRaises: h.GetTimeRaises(), DiskRaises: h.GetDiskRaises(),
 	}
-	return ""
-}
-
-func (h *History) raise(o api.Outcome) {
-	switch o {
-	case api.Outcome_OUTCOME_OUT_OF_MEMORY:
-		h.MemoryRaises++
-	case api.Outcome_OUTCOME_OUT_OF_TIME:
-		h.TimeRaises++
-	case api.Outcome_OUTCOME_OUT_OF_DISK:
-		h.DiskRaises++
-	default:
-	}
-}
-
-// Describe says how an attempt ended, in a user's words.
-func Describe(a *api.Attempt) string {
-	switch {
-	case a.GetReason() != "":
-		return a.GetReason()
-	case a.GetOutcome() == api.Outcome_OUTCOME_FAILED && a.GetExitCode() != 0:
-		return fmt.Sprintf("exit code %d", a.GetExitCode())
-	}
-	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(a.GetOutcome().String(), "OUTCOME_")), "_", " ")
+	reason = c.Charge(runs[i].GetAttempt(), progressed, i == 0 || runs[i-1].GetIncarnation() != runs[i].GetIncarnation())
+	h.Tries, h.Losses, h.LostPilots, h.MemoryRaises, h.TimeRaises, h.DiskRaises = c.Tries, c.Losses, c.LostPilots, c.MemoryRaises, c.TimeRaises, c.DiskRaises
+	return reason
 }
 
 // charged is what an attempt's object counts against its owner's quota.
@@ -310,6 +265,9 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 		Id: bound.GetId(), Region: bound.GetRegion(), Site: bound.GetSite(), Pilot: bound.GetPilot(), Host: bound.GetHost(),
 		StartedMs: bound.GetStartedMs(), EndedMs: max(s.now, bound.GetStartedMs()), EndStep: bound.GetEndStep(), Steps: bound.GetSteps(),
 		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
+	}
+	if r.GetCause() != api.Cause_CAUSE_UNSPECIFIED {
+		a.Cause = retry.CauseOf(r) // its outcome may have been changed
 	}
 	switch stored := r.GetStored(); {
 	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is tombstoned with that
@@ -330,8 +288,10 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 		h.Pieces[h.pieceAt(piece)].Live = false
 	}
 	change := Change{Kind: AttemptEnded, Task: t.Task, Job: a.GetId().GetJob(), Run: run}
-	if Finished(a.GetOutcome()) {
-		change.Blamed = h.blamed(a, r.GetSkipped())
+	for _, earlier := range h.runsOf(piece) {
+		if Finished(a.GetOutcome()) && retry.Disproves(a, r.GetSkipped(), earlier.GetAttempt()) {
+			change.Blamed = append(change.Blamed, earlier)
+		}
 	}
 	s.feed.add(change)
 	return a
@@ -373,7 +333,7 @@ func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason str
 	}
 	// Bad files fail long before good ones commit, so those that the task may skip prove nothing.
 	if p.GetAlike() == p.GetFailed() && uint64(p.GetFailed()) == alikeFailures+uint64(p.GetMaySkip()) && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
-		p.total() > smallTask && !p.GetTrusted() && CostsTry(cause.GetOutcome()) {
+		p.total() > smallTask && !p.GetTrusted() && retry.CostsTry(cause.GetOutcome()) {
 		s.holdAll(t, fmt.Sprintf("its first %d jobs all failed alike: %s; see `tess logs %d.%d`, then cancel or release it",
 			p.GetFailed(), reason, cmp.Or(p.GetRetryOf(), t.ID), job))
 	}

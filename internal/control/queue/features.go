@@ -1,5 +1,7 @@
 package queue
 
+import "slices"
+
 // A member stops at a command that it does not know, and ignores such a field. Members are upgraded one at a time, so a
 // leader holds back what a release adds to the log until all know it. Each reports the last addition that it knows.
 const (
@@ -21,7 +23,8 @@ func (q *Queue) Needed() uint32 {
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
-	return c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds()
+	return c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds() ||
+		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() != 0 })
 }
 
 // format is that of c and of the records once it has been applied. Holding c back is not enough: a snapshot or a backup

@@ -44,7 +44,7 @@ type Job struct {
 	Steps       api.Steps
 	Saves       bool // an interruption does not cost it everything
 	Since       time.Time
-	Earlier     []*Run // its attempts, oldest first; those whose outcome CostsTry name machines to avoid
+	Earlier     []*Run // its attempts, oldest first
 	Plan        *Plan
 	History     *History
 

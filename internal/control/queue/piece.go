@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
 )
 
 // A Piece is a run of a job's steps, as it was in a snapshot: the whole job, what was cut from it, or the merge of those.
@@ -62,7 +63,7 @@ func (j *Job) Piece(first, end uint32) *Piece {
 		// alone pass it. Raises have no say in this, so that each adds to what the merge had.
 		// One that has run out of disk gets the room too for its last try, when a larger pilot is better than failing.
 		ranOut := slices.ContainsFunc(p.Earlier, func(r *Run) bool { return r.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_OUT_OF_DISK })
-		if parts > j.asked.GetResources().GetDiskBytes() || ranOut && p.Tries >= Tries-1 {
+		if parts > j.asked.GetResources().GetDiskBytes() || ranOut && p.Tries >= retry.Tries-1 {
 			p.Room = 2 * parts // the result may be as large as its parts
 		}
 	case j.Room > 0:

@@ -599,7 +599,8 @@ type Op struct {
 	Lent          *Lent                  `protobuf:"bytes,5,opt,name=lent,proto3" json:"lent,omitempty"`
 	Trim          *Trim                  `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
 	Stay          *Stay                  `protobuf:"bytes,30,opt,name=stay,proto3" json:"stay,omitempty"`
-	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"` // with report: the attempt saved more than the one before it, though less than was once saved and lost
+	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"`              // with report: the attempt saved more than the one before it, though less than was once saved and lost
+	Cause         api.Cause              `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"` // with report, whose own is ignored: a leader of release 0.6 passes that on unread
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -688,6 +689,13 @@ func (x *Op) GetRegained() bool {
 		return x.Regained
 	}
 	return false
+}
+
+func (x *Op) GetCause() api.Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return api.Cause(0)
 }
 
 // Trim takes from a live attempt the steps that its pilot has given up. They wait as a new piece.
@@ -4051,7 +4059,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\xbd\x02\n" +
+	"keepUntold\"\xe3\x02\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
@@ -4060,7 +4068,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\x12'\n" +
 	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\x12'\n" +
 	"\x04stay\x18\x1e \x01(\v2\x13.tess.queue.v1.StayR\x04stay\x12\x1a\n" +
-	"\bregained\x18< \x01(\bR\bregained\"[\n" +
+	"\bregained\x18< \x01(\bR\bregained\x12$\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +
@@ -4442,18 +4451,19 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	nil,                      // 45: tess.queue.v1.Info.SourceRemovalsEntry
 	(*api.Report)(nil),       // 46: tess.v1.Report
 	(*api.AttemptID)(nil),    // 47: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 48: tess.v1.Attempt
-	(*api.Resources)(nil),    // 49: tess.v1.Resources
-	(*api.Lineage)(nil),      // 50: tess.v1.Lineage
-	(*api.File)(nil),         // 51: tess.v1.File
-	(*api.Needs)(nil),        // 52: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 53: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 54: tess.v1.Outcome
-	(*api.Omission)(nil),     // 55: tess.v1.Omission
-	(*api.Part)(nil),         // 56: tess.v1.Part
-	(*api.Stored)(nil),       // 57: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 58: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 59: tess.v1.Upload
+	(api.Cause)(0),           // 48: tess.v1.Cause
+	(*api.Attempt)(nil),      // 49: tess.v1.Attempt
+	(*api.Resources)(nil),    // 50: tess.v1.Resources
+	(*api.Lineage)(nil),      // 51: tess.v1.Lineage
+	(*api.File)(nil),         // 52: tess.v1.File
+	(*api.Needs)(nil),        // 53: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 54: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 55: tess.v1.Outcome
+	(*api.Omission)(nil),     // 56: tess.v1.Omission
+	(*api.Part)(nil),         // 57: tess.v1.Part
+	(*api.Stored)(nil),       // 58: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 59: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 60: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	3,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -4485,50 +4495,51 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	8,  // 26: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
 	5,  // 27: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
 	7,  // 28: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	47, // 29: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	47, // 30: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	48, // 31: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	49, // 32: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	16, // 33: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	13, // 34: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	14, // 35: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	50, // 36: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	13, // 37: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	14, // 38: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	16, // 39: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	50, // 40: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	51, // 41: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	52, // 42: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	43, // 43: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	44, // 44: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	53, // 45: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	45, // 46: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	18, // 47: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	54, // 48: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	9,  // 49: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	18, // 50: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	55, // 51: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	20, // 52: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	56, // 53: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	19, // 54: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 55: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	57, // 56: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	24, // 57: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	51, // 58: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	58, // 59: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	59, // 60: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	26, // 61: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	51, // 62: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	35, // 63: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	57, // 64: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	37, // 65: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	57, // 66: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	42, // 67: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	48, // 29: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	47, // 30: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	47, // 31: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	49, // 32: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	50, // 33: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	16, // 34: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	13, // 35: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	14, // 36: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	51, // 37: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	13, // 38: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	14, // 39: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	16, // 40: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	51, // 41: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	52, // 42: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	53, // 43: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	43, // 44: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	44, // 45: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	54, // 46: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	45, // 47: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	18, // 48: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	55, // 49: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	9,  // 50: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	18, // 51: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	56, // 52: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	20, // 53: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	57, // 54: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	19, // 55: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 56: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	58, // 57: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	24, // 58: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	52, // 59: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	59, // 60: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	60, // 61: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	26, // 62: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	52, // 63: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	35, // 64: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	58, // 65: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	37, // 66: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	58, // 67: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	42, // 68: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	69, // [69:69] is the sub-list for method output_type
+	69, // [69:69] is the sub-list for method input_type
+	69, // [69:69] is the sub-list for extension type_name
+	69, // [69:69] is the sub-list for extension extendee
+	0,  // [0:69] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

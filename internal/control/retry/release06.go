@@ -19,7 +19,12 @@ const (
 
 func causeBefore07(e Ending) api.Cause {
 	c, reason := plain[e.GetOutcome()], e.GetReason()
+	report, _ := e.(*api.Report)
 	switch fault, stop := c == api.Cause_CAUSE_GRID, c == api.Cause_CAUSE_STOPPED; {
+	case fault && report.GetFault() == api.Fault_FAULT_MACHINE:
+		return api.Cause_CAUSE_MACHINE
+	case fault && report.GetFault() == api.Fault_FAULT_UNEXPLAINED:
+		return api.Cause_CAUSE_UNEXPLAINED
 	case fault && strings.Contains(reason, outOfReach06):
 		return api.Cause_CAUSE_OUT_OF_REACH
 	case fault && strings.HasSuffix(reason, noStores06):

@@ -42,7 +42,7 @@ type rule struct {
 	times   int // how often it is let pass, where that is less than any loss is
 }
 
-var rules = [...]rule{
+var rules = [...]rule{ //nolint:gochecknoglobals // a constant table
 	api.Cause_CAUSE_PROGRAM:           {api.Outcome_OUTCOME_FAILED, aTry, IfDisproved, failed, 0},
 	api.Cause_CAUSE_OUT_OF_MEMORY:     {api.Outcome_OUTCOME_OUT_OF_MEMORY, aTry, Blameless, outgrown, 0},
 	api.Cause_CAUSE_OUT_OF_TIME:       {api.Outcome_OUTCOME_OUT_OF_TIME, aTry, Blameless, outgrown, 0},
@@ -73,7 +73,7 @@ var rules = [...]rule{
 }
 
 // plain is the cause of an ending of which only the outcome is known.
-var plain = map[api.Outcome]api.Cause{
+var plain = map[api.Outcome]api.Cause{ //nolint:gochecknoglobals // a constant table
 	api.Outcome_OUTCOME_FAILED:            api.Cause_CAUSE_PROGRAM,
 	api.Outcome_OUTCOME_OUT_OF_MEMORY:     api.Cause_CAUSE_OUT_OF_MEMORY,
 	api.Outcome_OUTCOME_OUT_OF_TIME:       api.Cause_CAUSE_OUT_OF_TIME,

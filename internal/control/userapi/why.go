@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -108,10 +109,10 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 		case run.Live() && a.Piece() != "": // told above
 		case run.Live():
 			lines.say("%s began %s ago", where, since(time.UnixMilli(a.GetStartedMs())))
-		case queue.CostsTry(a.GetOutcome()):
-			lines.say("%s: %s", where, queue.Describe(a))
+		case retry.CostsTry(a.GetOutcome()):
+			lines.say("%s: %s", where, retry.Describe(a))
 		case !queue.Finished(a.GetOutcome()):
-			lines.say("%s cost no try: %s", where, queue.Describe(a))
+			lines.say("%s cost no try: %s", where, retry.Describe(a))
 		}
 	}
 	return nil

@@ -114,5 +114,5 @@ func (a *Attempt) failsUpTo(ctx context.Context, step int) int {
 // passOn returns what ends the attempt, at no cost in tries, so that another machine tries the steps up to end.
 func (a *Attempt) passOn(end int, err error) error {
 	a.span.Fail(end)
-	return fault.New(api.Outcome_OUTCOME_SYSTEM_FAULT, "%v; another machine is to confirm that", err)
+	return fault.New(api.Outcome_OUTCOME_SYSTEM_FAULT, "%v; another machine is to confirm that", err).Because(api.Cause_CAUSE_PASSED_ON)
 }

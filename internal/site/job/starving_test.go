@@ -54,8 +54,7 @@ func TestJobsWhoseSentFilesDoNotComeGiveUpTheirSlotsTogether(t *testing.T) {
 					if err := r.NewAttempt(b, Options{}).setup.bringSoftware(t.Context()); err != nil {
 						fault.Explain(report, err)
 					}
-					ended := &api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}
-					if ended.GotNoSoftware() != c.yields || ended.Starved() || !c.yields && ended.GetReason() != "" || c.yields && time.Since(began) != c.yieldAfter {
+					if (report.GetCause() == api.Cause_CAUSE_NO_SOFTWARE) != c.yields || !c.yields && report.GetReason() != "" || c.yields && time.Since(began) != c.yieldAfter {
 						t.Errorf("%s: got %v after %v", name, report, time.Since(began))
 					}
 				})

@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -17,6 +18,7 @@ import (
 // job no try, until the leader has seen it follow the job from attempt to attempt.
 type Failure struct {
 	outcome  api.Outcome
+	cause    api.Cause // if the outcome does not say all
 	ExitCode int
 	Reason   string
 }
@@ -26,6 +28,12 @@ func (f *Failure) Error() string { return f.Reason }
 // New makes a failure.
 func New(outcome api.Outcome, format string, args ...any) *Failure {
 	return &Failure{outcome: outcome, Reason: fmt.Sprintf(format, args...)}
+}
+
+// Because gives f a cause, which must go with its outcome.
+func (f *Failure) Because(cause api.Cause) *Failure {
+	f.cause = cause
+	return f
 }
 
 // Blame is a failure that is the program's fault.
@@ -69,7 +77,7 @@ func BadName(option, name string, err error) error {
 	return Blame("%s %s cannot be made in the job's directory: %v", option, name, err)
 }
 
-// Explain sets report's outcome, exit code and reason from the error that ended its attempt.
+// Explain sets report's outcome, cause, exit code and reason from the error that ended its attempt.
 func Explain(report *api.Report, err error) {
 	report.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
 	f, classed := errors.AsType[*Failure](err)
@@ -77,15 +85,18 @@ func Explain(report *api.Report, err error) {
 	_, hosts := errors.AsType[Host](err)
 	switch {
 	case classed:
-		report.Outcome, report.ExitCode = f.outcome, int32(f.ExitCode)
+		report.Outcome, report.Cause, report.ExitCode = f.outcome, f.cause, int32(f.ExitCode)
+	case errors.Is(err, checkpoint.ErrOutOfReach):
+		report.Cause = api.Cause_CAUSE_OUT_OF_REACH
 	case grids:
+		report.Cause = api.Cause_CAUSE_GRID
 		report.LostParts, _ = errors.AsType[LostParts](err)
 	case OfDisk(err) || hosts || sandbox.HostAtFault(err):
-		report.Fault = api.Fault_FAULT_MACHINE
+		report.Cause, report.Fault = api.Cause_CAUSE_MACHINE, api.Fault_FAULT_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):
 		report.Outcome = api.Outcome_OUTCOME_FAILED
 	default:
-		report.Fault = api.Fault_FAULT_UNEXPLAINED
+		report.Cause, report.Fault = api.Cause_CAUSE_UNEXPLAINED, api.Fault_FAULT_UNEXPLAINED
 	}
 	report.Reason = Brief(err.Error())
 }
@@ -122,7 +133,12 @@ func (l LostParts) Error() string {
 }
 
 // ErrNoSoftware ends a job that has waited in vain for its sent files, image or software.
-var ErrNoSoftware = New(api.Outcome_OUTCOME_STOPPED, api.NoSoftwareReason)
+var ErrNoSoftware = New(api.Outcome_OUTCOME_STOPPED, "it gave up its slot, since its region's caches got none of this from the stores").Because(api.Cause_CAUSE_NO_SOFTWARE)
+
+// Starved ends one that has waited in vain for an input.
+func Starved(in *api.Input) *Failure {
+	return New(api.Outcome_OUTCOME_STOPPED, "it gave up its slot, to wait in the queue for its input %s", in.GetFile().GetPath()).Because(api.Cause_CAUSE_STARVED)
+}
 
 // A Host says what is wrong with this machine.
 type Host string

@@ -3,12 +3,14 @@ package meter
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
@@ -38,7 +40,7 @@ type Meter struct {
 	saved      time.Duration
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
-	newFormat  bool // it has made a save that a pilot of 0.5 cannot read
+	tooLarge   bool // is the cause of that
 	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
 	workedAtSave time.Duration
 
@@ -58,7 +60,7 @@ func (m *Meter) Usage() *api.Usage {
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
-		Unsaved: m.unsaved, SaveSerial: m.serial, NewSaveFormat: m.newFormat,
+		Unsaved: m.unsaved, SaveSerial: m.serial, SaveTooLarge: m.tooLarge,
 	}
 }
 
@@ -127,13 +129,6 @@ func (m *Meter) NoteSave(ran time.Duration, bytes int64, stored, advanced bool) 
 	m.saved, m.saveBytes = ran, bytes
 }
 
-// NoteNewFormat records a save that a pilot of 0.5 cannot read.
-func (m *Meter) NoteNewFormat() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.newFormat = true
-}
-
 // NoteSerial records the number of a stored save of the attempt's own, which the next will look for.
 func (m *Meter) NoteSerial(serial uint64) {
 	m.mu.Lock()
@@ -145,7 +140,7 @@ func (m *Meter) NoteSerial(serial uint64) {
 func (m *Meter) NoteUnsaved(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.unsaved = ""
+	m.unsaved, m.tooLarge = "", errors.Is(err, checkpoint.ErrTooLarge)
 	if err != nil {
 		m.unsaved = fault.Brief(strings.ReplaceAll(err.Error(), "\n", "; "))
 	}

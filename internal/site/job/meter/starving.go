@@ -22,7 +22,7 @@ func (m *Meter) patience() time.Duration {
 
 // copyOrYield is the source's Copy, but ends the attempt if the input does not come. Its error is classed.
 func (m *Meter) copyOrYield(ctx context.Context, counted *tally, in *api.Input, offset, length int64) error {
-	starved := fault.New(api.Outcome_OUTCOME_STOPPED, "%s %s", api.StarvedReason, in.GetFile().GetPath())
+	starved := fault.Starved(in)
 	err := m.readOr(ctx, starved, counted.w, func(ctx context.Context, w io.Writer) error {
 		counted.w = w
 		return m.source.Copy(ctx, counted, in, offset, length)

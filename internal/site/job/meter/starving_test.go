@@ -34,7 +34,7 @@ func TestAJobGivesUpItsSlotOnlyIfWaitingCostsMore(t *testing.T) {
 			if err := meter.Copy(t.Context(), reader, &api.Input{}, 0, 3); err != nil {
 				fault.Explain(report, err)
 			}
-			if (&api.Attempt{Outcome: report.GetOutcome(), Reason: report.GetReason()}).Starved() != c.yields || !c.yields && report.GetReason() != "" {
+			if (report.GetCause() == api.Cause_CAUSE_STARVED) != c.yields || !c.yields && report.GetReason() != "" {
 				t.Errorf("%s: got %v", name, report)
 			}
 		})

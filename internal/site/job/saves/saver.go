@@ -157,9 +157,6 @@ func (s *Saver) try(current *Save) (hopeless bool, err error) {
 		_, ours := errors.AsType[*os.PathError](err)
 		return !ours || errors.Is(err, local.ErrDamaged), err
 	}
-	if _, filesSuffice := describe(current.State); !filesSuffice { // before it is sent, since a cache may keep it without an answer
-		s.Meter.NoteNewFormat()
-	}
 	id, serial := s.Binding.GetId(), s.serial
 	if v := current.CopyOf; v != nil {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt}, v.Serial

@@ -1,9 +1,11 @@
 package queue
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
 )
 
 // sixSteps returns a job of a task that may leave out steps, with the given attempts.
@@ -27,13 +29,21 @@ func passedOn(pilot string, first, end uint32) *api.Attempt {
 	return &api.Attempt{Pilot: pilot, Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Usage: &api.Usage{NextStep: first, FailedEnd: end}}
 }
 
+// spare returns what is logged in place of a report, or nil if that is logged as it is.
+func spare(p *Piece, r *api.Report) *api.Report {
+	if judged := p.Past().Judge(r); judged != r {
+		return judged
+	}
+	return nil
+}
+
 func TestStepsThatAreCutFromAFailedPieceAvoidItsMachine(t *testing.T) {
 	some := failedAt("b", 0)
 	some.EndStep = 3
 	j := sixSteps(2, failedAt("a", 0), some)
 	j.History.Pieces = []*PieceState{{}, {First: 2}, {First: 3}, {First: 6}}
 	for first, want := range map[uint32]int{0: 2, 2: 2, 3: 1, 6: 0} {
-		if got := j.Piece(first, 6).Avoided(); len(got) != want {
+		if got := j.Piece(first, 6).Past().Avoided(); len(got) != want {
 			t.Errorf("the piece from step %d avoids %v, want %d machines", first, got, want)
 		}
 	}
@@ -42,7 +52,7 @@ func TestStepsThatAreCutFromAFailedPieceAvoidItsMachine(t *testing.T) {
 func TestOnlyFailuresOnOtherPilotsAreConfirmed(t *testing.T) {
 	confirmed := func(attempts ...*api.Attempt) *api.Confirmed {
 		j := sixSteps(2, attempts...)
-		return j.Piece(0, 6).Confirmed(attempts[len(attempts)-1].GetId())
+		return j.Piece(0, 6).Past().Confirmed(attempts[len(attempts)-1].GetId())
 	}
 	if c := confirmed(failedAt("a", 1), failedAt("a", 1), &api.Attempt{Pilot: "a"}); c != nil {
 		t.Errorf("the only pilot is told %v", c)
@@ -57,7 +67,6 @@ func TestOnlyFailuresOnOtherPilotsAreConfirmed(t *testing.T) {
 }
 
 func TestAMachineIsBlamedOnlyForAStepThatSucceedsElsewhere(t *testing.T) {
-	h := sixSteps(2, failedAt("a", 3), passedOn("b", 3, 4)).History
 	whole := &api.Attempt{Outcome: api.Outcome_OUTCOME_SUCCEEDED}
 	for name, c := range map[string]struct {
 		ended   *api.Attempt
@@ -69,7 +78,8 @@ func TestAMachineIsBlamedOnlyForAStepThatSucceedsElsewhere(t *testing.T) {
 		"it is left out":             {whole, []*api.Skipped{{Step: 3, EndStep: 4}}, 0},
 		"it is in another piece":     {&api.Attempt{Outcome: api.Outcome_OUTCOME_PIECE_DONE, EndStep: 3}, nil, 0},
 	} {
-		if got := h.blamed(c.ended, c.skipped); len(got) != c.want {
+		cleared := func(a *api.Attempt) bool { return !retry.Disproves(c.ended, c.skipped, a) }
+		if got := slices.DeleteFunc([]*api.Attempt{failedAt("a", 3), passedOn("b", 3, 4)}, cleared); len(got) != c.want {
 			t.Errorf("if %s, %d are blamed, want %d", name, len(got), c.want)
 		}
 	}
@@ -79,7 +89,7 @@ func TestRunningOutOfSomethingThatIsThenRaisedConfirmsNoStep(t *testing.T) {
 	for _, outcome := range []api.Outcome{api.Outcome_OUTCOME_OUT_OF_TIME, api.Outcome_OUTCOME_OUT_OF_MEMORY, api.Outcome_OUTCOME_OUT_OF_DISK} {
 		outgrown, last := failedAt("good", 3), &api.Attempt{Pilot: "bad"}
 		outgrown.Outcome = outcome
-		if c := sixSteps(2, outgrown, failedAt("bad", 3), last).Piece(0, 6).Confirmed(last.GetId()); c == nil || len(c.GetSteps()) > 0 {
+		if c := sixSteps(2, outgrown, failedAt("bad", 3), last).Piece(0, 6).Past().Confirmed(last.GetId()); c == nil || len(c.GetSteps()) > 0 {
 			t.Errorf("after %v it is told %v", outcome, c)
 		}
 	}
@@ -88,10 +98,10 @@ func TestRunningOutOfSomethingThatIsThenRaisedConfirmsNoStep(t *testing.T) {
 func TestPilotsOfOneHostConfirmEachOtherOnlyIfThereIsNoOtherHost(t *testing.T) {
 	far, last := failedAt("far", 1), &api.Attempt{Pilot: "b"}
 	far.Host = "other"
-	if s := sixSteps(2, far, failedAt("a", 0), last).Piece(0, 6).Confirmed(last.GetId()).GetSteps(); len(s) != 1 || s[0].GetFirst() != 1 {
+	if s := sixSteps(2, far, failedAt("a", 0), last).Piece(0, 6).Past().Confirmed(last.GetId()).GetSteps(); len(s) != 1 || s[0].GetFirst() != 1 {
 		t.Errorf("beside another host, %v are confirmed", s)
 	}
-	if s := sixSteps(2, far, failedAt("b", 0), passedOn("a", 0, 6), last).Piece(0, 6).Confirmed(last.GetId()).GetSteps(); len(s) != 2 || s[1].GetEnd() != 6 {
+	if s := sixSteps(2, far, failedAt("b", 0), passedOn("a", 0, 6), last).Piece(0, 6).Past().Confirmed(last.GetId()).GetSteps(); len(s) != 2 || s[1].GetEnd() != 6 {
 		t.Errorf("once the other host has gone, %v are confirmed", s)
 	}
 }
@@ -103,7 +113,7 @@ func TestALastTryIsSparedOnlyIfItsMachineMayHaveHung(t *testing.T) {
 		return a
 	}
 	spared := passedOn("b", 2, 3)
-	spared.Reason = sparedWords
+	spared.Cause = api.Cause_CAUSE_SPARED
 	for name, c := range map[string]struct {
 		tries    uint32
 		attempts []*api.Attempt // the last is reported
@@ -123,12 +133,12 @@ func TestALastTryIsSparedOnlyIfItsMachineMayHaveHung(t *testing.T) {
 		last, live := c.attempts[n], &api.Attempt{Pilot: c.attempts[n].GetPilot()}
 		j := sixSteps(c.tries, append(c.attempts[:n:n], live)...)
 		report := &api.Report{Id: live.GetId(), Outcome: last.GetOutcome(), Usage: last.GetUsage()}
-		got := j.Piece(0, 6).Spare(report)
-		if (got != nil) != c.want || got != nil && (CostsTry(got.GetOutcome()) || got.GetUsage().GetFailedEnd() != last.GetUsage().GetNextStep()+1) {
+		got := spare(j.Piece(0, 6), report)
+		if (got != nil) != c.want || got != nil && (retry.CostsTry(got.GetOutcome()) || got.GetUsage().GetFailedEnd() != last.GetUsage().GetNextStep()+1) {
 			t.Errorf("%s: it logs %v", name, got)
 		}
 		j.Task.Info = &Info{Spec: &api.TaskSpec{HardTime: true}}
-		if got := j.Piece(0, 6).Spare(report); got != nil {
+		if got := spare(j.Piece(0, 6), report); got != nil {
 			t.Errorf("%s: with --hard-time it logs %v", name, got)
 		}
 	}
@@ -137,12 +147,12 @@ func TestALastTryIsSparedOnlyIfItsMachineMayHaveHung(t *testing.T) {
 func TestASparedTryConfirmsAStepOnlyIfItsMachineHasFinishedNone(t *testing.T) {
 	for pilot, want := range map[string]int{"a": 1, "b": 0} {
 		ranOut, spared, last := failedAt("b", 2), passedOn("b", 2, 3), &api.Attempt{Pilot: "a"}
-		ranOut.Outcome, spared.Reason = api.Outcome_OUTCOME_OUT_OF_TIME, sparedWords
+		ranOut.Outcome, spared.Cause = api.Outcome_OUTCOME_OUT_OF_TIME, api.Cause_CAUSE_SPARED
 		attempts := []*api.Attempt{failedAt("a", 2), ranOut, spared, last}
 		if pilot == "b" {
 			attempts[0], attempts[1] = attempts[1], attempts[0]
 		}
-		if c := sixSteps(2, attempts...).Piece(0, 6).Confirmed(last.GetId()); c == nil || len(c.GetSteps()) != want {
+		if c := sixSteps(2, attempts...).Piece(0, 6).Past().Confirmed(last.GetId()); c == nil || len(c.GetSteps()) != want {
 			t.Errorf("if %s did the first steps, it is told %v", pilot, c)
 		}
 	}
@@ -152,7 +162,7 @@ func TestAPieceIsSparedForWhatItsJobMetInAnEarlierStep(t *testing.T) {
 	live := &api.Attempt{Pilot: "b"}
 	j := sixSteps(2, failedAt("a", 2), live)
 	live.Id.Piece, j.History.Pieces = 4, []*PieceState{{}, {First: 4, Counts: &History{Tries: 2}}, {First: 6}}
-	if j.Piece(4, 6).Spare(&api.Report{Id: live.GetId(), Outcome: api.Outcome_OUTCOME_OUT_OF_TIME, Usage: &api.Usage{NextStep: 4}}) == nil {
+	if spare(j.Piece(4, 6), &api.Report{Id: live.GetId(), Outcome: api.Outcome_OUTCOME_OUT_OF_TIME, Usage: &api.Usage{NextStep: 4}}) == nil {
 		t.Error("it fails its job")
 	}
 }

@@ -1,24 +1,22 @@
-package binding
+package retry
 
 import (
 	"slices"
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 )
 
 // yields returns how long each attempt of a job keeps its slot through an endless outage, until one never gives it up.
 func yields(t *testing.T, maxWaitS float64) (each []float64, total float64) {
-	directory := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 60, MaxWaitS: maxWaitS}}}
-	earlier := []*queue.Run{{Attempt: &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED}}} // moved, which does not count
+	p := &Past{Own: []*api.Attempt{{Outcome: api.Outcome_OUTCOME_STOPPED}}} // moved, which does not count
 	for len(each) < 40 {
-		after := yieldAfterS(earlier, directory)
+		after := p.YieldAfter(60, maxWaitS)
 		if after == 0 {
 			return each, total
 		}
 		each, total = append(each, after), total+after
-		earlier = append(earlier, &queue.Run{Attempt: &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: api.StarvedReason}})
+		p.Own = append(p.Own, &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_STARVED})
 	}
 	t.Fatalf("it nears the 50 interruptions that fail a job: %v", each)
 	return nil, 0
@@ -38,9 +36,8 @@ func TestAJobThatHasStarvedForMaxWaitIsLeftToFail(t *testing.T) {
 }
 
 func TestWaitsForSoftwareCountTowardMaxWait(t *testing.T) {
-	directory := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 60, MaxWaitS: 1000}}}
-	run := &queue.Run{Attempt: &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: api.NoSoftwareReason}}
-	if after := yieldAfterS([]*queue.Run{run, run}, directory); after != 0 {
+	a := &api.Attempt{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_NO_SOFTWARE}
+	if after := (&Past{Own: []*api.Attempt{a, a}}).YieldAfter(60, 1000); after != 0 {
 		t.Errorf("it gives up its slot once more, after %v s", after)
 	}
 }

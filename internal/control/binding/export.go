@@ -1,4 +1,0 @@
-package binding
-
-// These are exported for the comparison with package retry.
-var YieldAfterS = yieldAfterS
