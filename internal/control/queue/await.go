@@ -3,6 +3,7 @@ package queue
 import (
 	"errors"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -61,11 +62,8 @@ func (q *Queue) RoomToStart(user string, jobs uint32, s *api.Settings) (all, per
 	return all, perUser, q.checkRoom(info, all, perUser)
 }
 
-// mostFollowers bounds those of a task that are told at once that they may be held. Callers who wait for the others
-// learn it when their polls end, within a minute.
-const mostFollowers = 1000
-
 // announce tells that a task may have settled or be able to start, and with it those that follow it.
+// Callers who wait for followers beyond chainReach learn of a hold when their polls end.
 func (s *step) announce(t *task) {
 	news, p := &s.feed.news, t.progress
 	settled, seen := []uint64{t.ID, p.GetRetryOf()}, map[uint64]bool{}
@@ -78,7 +76,7 @@ func (s *step) announce(t *task) {
 	}
 	for i := 0; i < len(settled); i++ {
 		for id := range s.waiters[settled[i]] {
-			if len(seen) == mostFollowers {
+			if len(seen) == chainReach {
 				break
 			}
 			if !seen[id] {
@@ -91,14 +89,13 @@ func (s *step) announce(t *task) {
 
 // stranded reports whether a task that awaits others is held.
 func (s *step) stranded(t *task) bool {
-	w, err := NewStatuses(s.Batch).Wait(t.ID, t.progress)
+	w, err := statusesWithin(s.Batch, math.MaxInt).Wait(t.ID, t.progress)
 	s.Check(err)
 	return w.Held
 }
 
 // timeHolds notes since when each of some tasks that await others has been held, and fails those that have been for too long.
-func (s *step) timeHolds(c *Sweep, tasks []uint64) {
-	statuses := NewStatuses(s.Batch)
+func (s *step) timeHolds(c *Sweep, tasks []uint64, statuses *Statuses) {
 	for _, id := range tasks {
 		t := s.open[id]
 		if t == nil || len(t.progress.GetAwaits()) == 0 {

@@ -53,17 +53,36 @@ func TestOneUserCannotTakeAllTheOpenTasks(t *testing.T) {
 	}
 }
 
-func TestTheEndOfATaskWakesABoundedPartOfItsChain(t *testing.T) {
+func TestAHoldIsSeenAtOnceNearItAndAfterASweepDownALongChain(t *testing.T) {
 	m := newMember(t)
 	head := m.submitAfter("ada", 1)
-	for task := head; task < head+2*mostFollowers; {
-		task = m.submitAfter("ada", 1, task)
+	tail := head
+	for range 3 * chainReach {
+		tail = m.submitAfter("ada", 1, tail)
 	}
 	var news News
 	m.q.Listen(func(n News) { news = n })
 	m.cancel(head)
 	woken := slices.DeleteFunc(news.Settled, func(task uint64) bool { return task == 0 })
-	if len(woken) != 1+mostFollowers || !slices.Contains(woken, head+1) || !slices.Equal(news.Starts, []uint64{head + 1}) {
+	if len(woken) != 1+chainReach || !slices.Contains(woken, head+1) || !slices.Equal(news.Starts, []uint64{head + 1}) {
 		t.Errorf("%d tasks were woken, and %v may start", len(woken), news.Starts)
+	}
+	state := func(task uint64) string {
+		p, err := ReadProgress(m.db, task)
+		m.check(err)
+		status, err := Status(m.db, task, p)
+		m.check(err)
+		return status.GetState()
+	}
+	if near, far := state(head+chainReach), state(tail); near != Held || far != Queued {
+		t.Errorf("at once, a near task is %s and the last %s", near, far)
+	}
+	due, err := DueHolds(m.db, m.q.Awaiting(), 0)
+	m.check(err)
+	for some := range slices.Chunk(due, chainReach) {
+		m.do(&Command{Kind: &Command_Sweep{&Sweep{ElapsedMs: 1, TimesHolds: true, NamesHolds: true, DueHolds: some}}})
+	}
+	if got := state(tail); got != Held {
+		t.Errorf("after a sweep the last is %s", got)
 	}
 }

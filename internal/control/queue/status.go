@@ -15,9 +15,13 @@ const Done = "done"
 // Statuses reads tasks' states from one snapshot. That of a task which awaits others follows from theirs, and is
 // not logged: it is held from the moment that one of them fails until the moment that that one is retried.
 type Statuses struct {
-	r       pebble.Reader
-	awaited map[uint64]*standing
+	r           pebble.Reader
+	awaited     map[uint64]*standing
+	reach, left int // how many waiting tasks one question may go through, and how many more this one may
 }
+
+// chainReach is how far along a chain a hold is seen at once. Further down it shows when a sweep has noted it, within two minutes.
+const chainReach = 256
 
 // standing is a task's status, and the first cause of it if that is a hold.
 type standing struct {
@@ -26,7 +30,11 @@ type standing struct {
 }
 
 // NewStatuses returns a reader that lasts as long as r, and suits one goroutine.
-func NewStatuses(r pebble.Reader) *Statuses { return &Statuses{r: r, awaited: map[uint64]*standing{}} }
+func NewStatuses(r pebble.Reader) *Statuses { return statusesWithin(r, chainReach) }
+
+func statusesWithin(r pebble.Reader, reach int) *Statuses {
+	return &Statuses{r: r, awaited: map[uint64]*standing{}, reach: reach}
+}
 
 // Status sums up a task and its retries, given its progress.
 func Status(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, error) {
@@ -35,6 +43,7 @@ func Status(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, err
 
 // Of is Status.
 func (all *Statuses) Of(task uint64, first *Progress) (*api.TaskStatus, error) {
+	all.left = all.reach
 	s, err := all.sum(task, first)
 	return s.TaskStatus, err
 }
@@ -58,7 +67,7 @@ func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {
 		}
 		s.add(p)
 		maySkip = max(maySkip, p.GetMaySkip())
-		w, err := all.Wait(id, p)
+		w, err := all.wait(id, p)
 		switch {
 		case err != nil:
 			return s, err
@@ -119,12 +128,22 @@ type Wait struct {
 }
 
 // Wait judges the tasks that one awaits, given its progress.
-func (all *Statuses) Wait(task uint64, p *Progress) (w Wait, err error) {
-	if p.awaiting() > 0 && p.GetHold() != "" {
+func (all *Statuses) Wait(task uint64, p *Progress) (Wait, error) {
+	all.left = all.reach
+	return all.wait(task, p)
+}
+
+func (all *Statuses) wait(task uint64, p *Progress) (w Wait, err error) {
+	switch {
+	case p.awaiting() == 0:
+		return w, nil
+	case p.GetHold() != "":
 		return Wait{Reason: p.GetHold(), Held: true}, nil
+	case all.left == 0:
+		return Wait{Reason: "it waits for earlier tasks", Held: p.GetStrandedAge() != 0}, nil
 	}
-	for i := 0; p.awaiting() > 0 && i < len(p.GetAwaits()); i++ {
-		id := p.GetAwaits()[i]
+	all.left--
+	for _, id := range p.GetAwaits() {
 		s, err := all.read(id)
 		if err != nil {
 			return w, err

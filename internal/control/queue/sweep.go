@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"time"
 
 	"example.org/tess/api"
@@ -37,9 +38,9 @@ func (s *step) sweep(c *Sweep) (more bool) {
 	})
 	each(waitTimer, c.GetMaxWaitMs(), func(id uint64) { s.expire(s.open[id], c) })
 	if c.GetNamesHolds() {
-		s.timeHolds(c, c.GetDueHolds())
+		s.timeHolds(c, c.GetDueHolds(), NewStatuses(s.Batch))
 	} else if c.GetTimesHolds() && c.GetElapsedMs() > 0 {
-		s.timeHolds(c, inOrder(s.awaitingTasks()))
+		s.timeHolds(c, inOrder(s.awaitingTasks()), statusesWithin(s.Batch, math.MaxInt))
 	}
 	s.counters.Age += c.GetElapsedMs()
 	return more
