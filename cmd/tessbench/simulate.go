@@ -48,6 +48,7 @@ func newSimulateCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			size.Undivided = cmd.Flags().Changed("divisible")
 			atOnce := runtime.GOMAXPROCS(0)
 			if size.Full && size.Scale == 0 {
 				atOnce = 1
@@ -101,9 +102,7 @@ func newSimulateCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
-	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
-	f.BoolVar(&size.Full, "full-size", false, "generate with the real times and sizes and, unless --scale is given, 250,000 slots and 2M jobs: some 6 GB and 15 minutes a run")
-	addDivisibleFlags(cmd, &size)
+	addScenarioFlags(cmd, &size)
 	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
@@ -137,19 +136,43 @@ func printSample(w io.Writer, s virtual.Sample) {
 		s.TimeS, s.JobsLeft, s.Present, s.Computing, s.Stalled, links, s.Idle)
 }
 
-// printSimulations prints each figure's median over the seeds, and its worst.
+// figures returns a function that gives a figure's median over the seeds, and its worst.
+func figures(row []simulation) func(format string, of func(*virtual.Result) float64) string {
+	return func(format string, of func(*virtual.Result) float64) string {
+		var values []float64
+		for _, run := range row {
+			values = append(values, of(run.Result))
+		}
+		slices.Sort(values)
+		return fmt.Sprintf(format+" ("+format+")", values[len(values)/2], values[len(values)-1])
+	}
+}
+
+// printNights adds a table for the scenarios that have more to tell.
+func printNights(table io.Writer, rows [][]simulation) {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row []simulation) bool { return row[0].Night == nil })
+	if len(rows) > 0 {
+		fmt.Fprintln(table, "\nscenario\tpolicy\tmean finish/bound\thours\tbound's hours\t90% done/bound\tdelivered/bound\tworst user/fair")
+	}
+	for _, row := range rows {
+		figure, mean := figures(row), 0.0
+		for _, run := range row {
+			mean += run.OverBound / float64(len(row))
+		}
+		fmt.Fprintf(table, "%s\t%s\t%.3f\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, mean,
+			figure("%.1f", func(r *virtual.Result) float64 { return r.Night.FinishH }),
+			figure("%.1f", func(r *virtual.Result) float64 { return r.Night.BoundH }),
+			figure("%.2f", func(r *virtual.Result) float64 { return r.OverBound * r.Finish90S / r.FinishS }),
+			figure("%.3f", func(r *virtual.Result) float64 { return r.Night.DeliverOverBound }),
+			figure("%.1f", func(r *virtual.Result) float64 { return r.Night.WorstUser }))
+	}
+}
+
 func printSimulations(w io.Writer, rows [][]simulation) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tmedium/fair\tlarge/fair\tbindings/job\tplanner CPU s")
 	for _, row := range rows {
-		figure := func(format string, of func(*virtual.Result) float64) string {
-			var values []float64
-			for _, run := range row {
-				values = append(values, of(run.Result))
-			}
-			slices.Sort(values)
-			return fmt.Sprintf(format+" ("+format+")", values[len(values)/2], values[len(values)-1])
-		}
+		figure := figures(row)
 		finished := 0
 		for _, run := range row {
 			if run.Finished {
@@ -167,6 +190,7 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 			figure("%.2f", func(r *virtual.Result) float64 { return float64(r.Bindings) / float64(max(r.Committed, 1)) }),
 			figure("%.1f", func(r *virtual.Result) float64 { return r.PlannerCPUS }))
 	}
+	printNights(table, rows)
 	for _, row := range rows {
 		if out := row[0].LeftOut; len(out) > 0 {
 			fmt.Fprintf(table, "%s has events that the model leaves out: %s\n", row[0].Scenario, strings.Join(slices.Sorted(maps.Keys(out)), ", "))

@@ -66,7 +66,7 @@ type Night struct {
 	endS     float64
 	atLimit  bool
 	files    map[string]*scenario.File
-	sizes    scenario.Sizes
+	archive  *scenario.Archive
 	presence map[string][]scenario.Span
 	lent     int // pilots started by factories
 
@@ -88,7 +88,7 @@ type Night struct {
 // Index sorts a history's entries, which must be in time order.
 func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	n := &Night{
-		Scenario: s, endS: s.LimitS, atLimit: true, files: map[string]*scenario.File{}, sizes: s.Sizes(), presence: s.Presence(),
+		Scenario: s, endS: s.LimitS, atLimit: true, files: map[string]*scenario.File{}, archive: s.Archive(), presence: s.Presence(),
 		submits: map[string][]timed[history.Submit]{}, statuses: map[uint64][]timed[history.Status]{}, counted: map[string]int{},
 	}
 	for i := range s.Files {
@@ -111,7 +111,7 @@ func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	}
 	for _, j := range n.jobs {
 		if j.Divisible() && j.Commits() || len(j.runs) > 0 {
-			j.steps = j.Steps(n.sizes)
+			j.steps = j.Steps(n.archive)
 			j.foldRuns()
 		}
 	}

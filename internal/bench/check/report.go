@@ -125,7 +125,7 @@ func (n *Night) Judge() *Report {
 	chances := n.chances()
 	r.SlotWaitP99S, r.SettledWaitP99S = spread(n.slotWaits(chances, false)).P99, spread(n.slotWaits(chances, true)).P99
 	ends := n.taskEnds()
-	r.SmallTaskExtraP99S, r.Turnaround = spread(n.smallTaskExtras(ends)).P99, n.Turnarounds(ends)
+	r.SmallTaskExtraP99S, r.Turnaround = spread(n.smallTaskExtras(ends)).P99, n.Turnarounds(n.archive, ends)
 	if n.Bounds.ReadBytes > 0 {
 		r.InboundOverRead = float64(r.InboundBytes) / n.Bounds.ReadBytes
 	}
@@ -202,7 +202,7 @@ func (n *Night) smallTaskExtras(ends []float64) (extras []float64) {
 		if slices.ContainsFunc(t.Jobs, func(i int) bool { return n.Jobs[i].Tag == scenario.TagSmall }) {
 			longest := 0.0
 			for _, i := range t.Jobs {
-				longest = max(longest, n.Jobs[i].LengthS(n.sizes))
+				longest = max(longest, n.Jobs[i].LengthS(n.archive))
 			}
 			extras = append(extras, max(0, ends[at]-t.SubmitS-longest))
 		}

@@ -18,7 +18,7 @@ const (
 // saveWindow is what P6 lets one interruption of the job cost. A finished step is a save, so for a divisible job its longest stands for the interval.
 func (n *Night) saveWindow(j *job) float64 {
 	if j.Divisible() {
-		return j.LengthS(n.sizes) + (oneSave-1)*n.CheckpointIntervalS
+		return j.LengthS(n.archive) + (oneSave-1)*n.CheckpointIntervalS
 	}
 	return oneSave * n.CheckpointIntervalS
 }

@@ -14,10 +14,16 @@ type dataset struct {
 	popularity float64
 	drift      float64 // popularity grows by e to this power over the night
 	cold       bool    // new tonight: no region holds it
+
+	// On the heavy grid:
+	names  []string // of the files, which jobs share
+	layout *scenario.Layout
+	pace   float64 // how much longer than most its jobs tend to be, in deviations
 }
 
 func (b *builder) addDataset(bytes float64) *dataset {
-	name := fmt.Sprintf("ds%03d", len(b.datasets))
+	name := fmt.Sprintf("ds%03d", b.named)
+	b.named++
 	origin := pick(b, b.Origins...).Name
 	d := &dataset{}
 	for d.bytes < bytes || len(d.files) < 4 {

@@ -9,12 +9,13 @@ import (
 )
 
 // divide makes whole tasks divisible, up to the chosen share of the work: tasks that
-// save first, in random order. Parked work gets the same share. It comes after all
-// other draws and changes only Slices, so the share leaves the rest of a scenario as it is.
+// save first, in random order. Parked work gets the same share. It has draws
+// of its own and changes only Slices, so the share leaves the rest of a scenario as it is.
 func (b *builder) divide() {
 	if b.size.FullStepOutputs {
 		b.StepOutputBytes = new(b.OutputBytes)
 	}
+	defer func(rng *rand.Rand) { b.rng = rng }(b.rng)
 	b.rng = rand.New(rand.NewPCG(b.seed, 0))
 	var savers, others, parked []scenario.Task
 	for _, t := range shuffled(b, b.Tasks()) {

@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -19,13 +20,15 @@ type Options struct {
 	Scale   float64 // of slots, and with them links, caches and jobs; 1 is 1,000 slots
 	Length  float64 // of all times, and with them all sizes; 1 is a night of 144 s
 	Data    float64 // of all sizes and link rates, but not times
-	Regions int     // by default 12, or fewer at a small scale
+	Regions int     // by default 12, or 20 on the heavy grid, or fewer at a small scale
+	Days    int     // nights, a day apart, of which the last is scored
 
-	Divisible       float64 // the share of the work that is in divisible jobs
+	Divisible       float64 // the share of the work that is in divisible jobs; by default 0.7 on the heavy grid, and otherwise none
+	Undivided       bool    // a share of 0 means none there too
 	FullStepOutputs bool    // each step's output is as large as its job's
 
 	// Full has the real night's times and sizes, for simulation: 75-minute jobs, files of about 2 GB
-	// and, at its default Scale of 250, 10 Gb/s links and 0.5 PB of cache a region.
+	// and, at its default Scale of 250, 10 Gb/s links and 0.5 PB of cache a region. On the heavy grid the default Scale is 500.
 	Full bool
 }
 
@@ -55,6 +58,7 @@ type builder struct {
 	slots      float64 // online at the same time
 	jobS       float64 // the mean job's length
 	nightS     float64
+	lifeS      float64 // of a machine that can be reclaimed
 	link       float64 // one region's rate
 	cacheBytes float64 // one region's
 	fileBytes  float64 // the mean file's
@@ -62,6 +66,11 @@ type builder struct {
 	datasets []*dataset
 	users    []float64 // each one's weight
 	tasks    int
+	named    int // datasets
+
+	// For earlier nights:
+	usualNight func()
+	newDataset func(bytes float64) *dataset
 }
 
 func recipes() map[string]func(*builder) {
@@ -88,33 +97,79 @@ func recipes() map[string]func(*builder) {
 }
 
 // Names lists the scenarios that Generate knows.
-func Names() []string { return slices.Sorted(maps.Keys(recipes())) }
+func Names() []string {
+	return slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(maps.Keys(recipes())), maps.Keys(mixes()))))
+}
+
+// complete fills in the defaults, and checks the rest.
+func (o Options) complete(heavy bool) (Options, error) {
+	switch {
+	case o.Full && heavy:
+		o.Scale, o.Length = cmp.Or(o.Scale, heavySlots/baseSlots), heavyTimeScale
+	case o.Full:
+		o.Scale, o.Length = cmp.Or(o.Scale, 250), 250
+	}
+	o.Scale, o.Length, o.Data, o.Days = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1), cmp.Or(o.Data, 1), cmp.Or(o.Days, 1)
+	if heavy {
+		o.Regions = cmp.Or(o.Regions, min(20, max(3, int(math.Round(10*math.Sqrt(o.Scale))))))
+		if !o.Undivided {
+			o.Divisible = cmp.Or(o.Divisible, 0.7)
+		}
+	}
+	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
+	switch {
+	case !(o.Divisible >= 0 && o.Divisible <= 1):
+		return o, fmt.Errorf("the divisible share %g must be from 0 to 1", o.Divisible)
+	case o.Data < 0.001 || o.Data > 100:
+		return o, fmt.Errorf("data %g must be from 0.001 to 100", o.Data)
+	case o.Days < 1 || o.Days > 30:
+		return o, fmt.Errorf("days %d must be from 1 to 30", o.Days)
+	case o.Scale < 0.02 || !o.Full && (o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100:
+		return o, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
+	}
+	return o, nil
+}
 
 // Generate draws the named scenario.
 func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
-	recipe, ok := recipes()[name]
-	if !ok {
+	m, heavy := mixes()[name]
+	if !heavy && recipes()[name] == nil {
 		return nil, fmt.Errorf("no scenario is called %q; there are %v", name, Names())
 	}
-	if !(o.Divisible >= 0 && o.Divisible <= 1) {
-		return nil, fmt.Errorf("the divisible share %g must be from 0 to 1", o.Divisible)
-	}
-	if o.Full {
-		o.Scale, o.Length = cmp.Or(o.Scale, 250), 250
-	}
-	o.Scale, o.Length, o.Data = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1), cmp.Or(o.Data, 1)
-	if o.Data < 0.001 || o.Data > 100 {
-		return nil, fmt.Errorf("data %g must be from 0.001 to 100", o.Data)
-	}
-	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
-	if o.Scale < 0.02 || !o.Full && (o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100 {
-		return nil, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
+	o, err := o.complete(heavy)
+	if err != nil {
+		return nil, err
 	}
 	stream := fnv.New64a()
 	_, _ = stream.Write([]byte(name))
 	b := &builder{Scenario: &scenario.Scenario{}, size: o, regions: o.Regions, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
-	b.slots, b.jobS = baseSlots*o.Scale, baseJobS*o.Length
-	b.nightS = jobsPerNight * b.jobS
+	if b.slots = baseSlots * o.Scale; heavy {
+		b.heavyNight(m)
+	} else {
+		b.briefNight(name)
+	}
+	b.settle()
+	if o.Days > 1 {
+		if err := b.addEarlierNights(); err != nil {
+			return nil, err
+		}
+	}
+	b.SortEvents()
+	b.Bounds = bound.Of(b.Scenario)
+	nights := 7.0
+	if heavy { // a planner that ignores outputs needs over six
+		nights = 10
+	}
+	b.LimitS = math.Ceil(b.ScoredFromS + nights*b.Bounds.FinishS)
+	b.Events = slices.DeleteFunc(b.Events, func(e scenario.Event) bool { return e.TimeS > b.LimitS })
+	return b.Scenario, b.Validate()
+}
+
+// briefNight draws a scenario on the grid of 12 equal regions.
+func (b *builder) briefNight(name string) {
+	o := b.size
+	b.jobS = baseJobS * o.Length
+	b.nightS, b.lifeS = jobsPerNight*b.jobS, jobsPerNight*b.jobS
 	b.link = math.Round(o.Data * linkPerSlot * b.slots / float64(o.Regions))
 	b.cacheBytes = b.link * cacheOverLink * o.Length
 	if !o.Full && slices.Contains([]string{"faults", "storm", "ordeal", "small-caches"}, name) {
@@ -125,15 +180,14 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 		b.link, b.fileBytes, b.cacheBytes = 5*b.link, 5*b.fileBytes, 5*b.cacheBytes
 	}
 	b.LimitS = 12 * b.nightS // events are drawn this far, and cut once the bound is known
-	recipe(b)
+	b.usualNight, b.newDataset = b.plainNight, b.addDataset
+	recipes()[name](b)
+}
 
+// settle puts a night's jobs in order, and divides them.
+func (b *builder) settle() {
 	slices.SortStableFunc(b.Jobs, func(x, y scenario.Job) int { return cmp.Compare(x.SubmitS, y.SubmitS) })
 	b.divide()
-	b.SortEvents()
-	b.Bounds = Bounds(b.Scenario)
-	b.LimitS = math.Ceil(7 * b.Bounds.FinishS)
-	b.Events = slices.DeleteFunc(b.Events, func(e scenario.Event) bool { return e.TimeS > b.LimitS })
-	return b.Scenario, b.Validate()
 }
 
 func (b *builder) between(lo, hi float64) float64 { return lo + (hi-lo)*b.rng.Float64() }

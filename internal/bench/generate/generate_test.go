@@ -61,36 +61,6 @@ func TestEveryScenarioIsRepeatableAndSurvivesItsFolder(t *testing.T) {
 	}
 }
 
-func TestBoundIsTheLargestArgument(t *testing.T) {
-	job := func(submit, compute float64, inputs ...string) scenario.Job {
-		return scenario.Job{SubmitS: submit, ComputeS: compute, Cores: 1, Fraction: 0.5, Inputs: inputs}
-	}
-	for name, c := range map[string]struct {
-		jobs []scenario.Job
-		want float64
-	}{
-		"a late job":                 {[]scenario.Job{job(0, 1), job(7, 2)}, 9},
-		"a late job's longest step":  {[]scenario.Job{{SubmitS: 60, ComputeS: 8, Cores: 1, Slices: 2, Inputs: []string{"f"}}}, 64},
-		"slots, less a pause":        {[]scenario.Job{job(0, 4), job(0, 4), job(0, 4)}, 7},
-		"no slots saved for a burst": {[]scenario.Job{job(10, 2), job(10, 2), job(10, 2)}, 13},
-		"cold bytes, counted once":   {[]scenario.Job{job(0, 1, "f"), job(0, 1, "f")}, 50},
-	} {
-		s := &scenario.Scenario{
-			Topology: scenario.Topology{
-				LimitS: 100, Origins: []scenario.Origin{{Name: "o", EgressBytesPerS: 10}},
-				Regions: []scenario.Region{{Name: "r", OnlineAtStart: true, LinkBytesPerS: 20}},
-				Sites:   []scenario.Site{{Name: "s", Region: "r"}},
-				Pilots:  []scenario.Pilot{{Name: "p", Site: "s", Slots: 2, OnlineAtStart: true}},
-			},
-			Files: []scenario.File{{Name: "f", Size: 1000, Origin: "o"}}, Jobs: c.jobs,
-			Events: []scenario.Event{{TimeS: 2, Action: scenario.Pause, Kind: scenario.KindSite, Target: "s", DurationS: 1}},
-		}
-		if got := Bounds(s).FinishS; got != c.want {
-			t.Errorf("%s: %g, want %g", name, got, c.want)
-		}
-	}
-}
-
 func TestDivisibleTakesSaversFirstAndChangesNothingElse(t *testing.T) {
 	whole, _ := Generate("faults", 5, Options{})
 	for _, share := range []float64{0.3, 0.7, 1} {

@@ -117,7 +117,7 @@ func (b *builder) moveSlots() map[string]scenario.Span {
 	return lives
 }
 
-// steadyReclaims takes cloud and backfill machines back about once a night each,
+// steadyReclaims takes cloud and backfill machines back about once in lifeS each,
 // three times in ten without notice, and replaces them soon after. A pilot with
 // an entry in lives is touched only within it.
 func (b *builder) steadyReclaims(lives map[string]scenario.Span) {
@@ -131,7 +131,7 @@ func (b *builder) steadyReclaims(lives map[string]scenario.Span) {
 			continue
 		}
 		for at := life.From + b.jobS/10; ; {
-			at += b.rng.ExpFloat64() * b.nightS
+			at += b.rng.ExpFloat64() * b.lifeS
 			back := at + b.between(0.05, 0.2)*b.jobS
 			if back+b.jobS/10 > life.To {
 				break

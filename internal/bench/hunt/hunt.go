@@ -8,7 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"example.org/tess/internal/bench/generate"
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -76,7 +76,7 @@ func Draw(seed uint64, divisible bool) (*scenario.Scenario, Ratios) {
 	n.fill()
 	n.submit()
 	n.SortEvents()
-	n.Bounds = generate.Bounds(n.Scenario)
+	n.Bounds = bound.Of(n.Scenario)
 	return n.Scenario, n.Ratios
 }
 

@@ -30,7 +30,7 @@ func (l *Label) UnmarshalJSON(b []byte) error {
 	return json.Unmarshal(b, (*json.Number)(l))
 }
 
-// Load reads and validates a folder. warm.jsonl and events.jsonl may be absent.
+// Load reads and validates a folder. Only topology.json, bounds.json, files.jsonl and jobs.jsonl must be there.
 func Load(dir string) (*Scenario, error) {
 	s := &Scenario{}
 	at := func(name string) string { return filepath.Join(dir, name) }
@@ -47,6 +47,8 @@ func Load(dir string) (*Scenario, error) {
 		ReadJSON(at("bounds.json"), &s.Bounds),
 		ReadLines(at("files.jsonl"), File{}, &s.Files),
 		ReadLines(at("jobs.jsonl"), Job{Fraction: 1, Cores: 1}, &s.Jobs),
+		optional(ReadLines(at("layouts.jsonl"), Layout{}, &s.Layouts)),
+		optional(ReadLines(at("columns.jsonl"), ColumnSet{}, &s.ColumnSets)),
 		optional(ReadLines(at("warm.jsonl"), Warm{}, &s.Warm)),
 		optional(ReadLines(at("events.jsonl"), Event{}, &s.Events)),
 	)
@@ -71,6 +73,11 @@ func (s *Scenario) Save(dir string) error {
 		return err
 	}
 	at := func(name string) string { return filepath.Join(dir, name) }
+	if len(s.Layouts) > 0 {
+		if err := errors.Join(WriteLines(at("layouts.jsonl"), s.Layouts), WriteLines(at("columns.jsonl"), s.ColumnSets)); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
 		WriteJSON(at("topology.json"), s.Topology),
 		WriteJSON(at("bounds.json"), s.Bounds),

@@ -4,8 +4,10 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -13,15 +15,21 @@ import (
 // A Scenario is the whole content of one folder.
 type Scenario struct {
 	Topology
-	Files  []File
-	Warm   []Warm
-	Jobs   []Job
-	Events []Event // in time order
-	Bounds Bounds
+	Files      []File
+	Layouts    []Layout
+	ColumnSets []ColumnSet
+	Warm       []Warm
+	Jobs       []Job
+	Events     []Event // in time order
+	Bounds     Bounds
 }
 
 // Topology is topology.json.
 type Topology struct {
+	Version int `json:"version,omitempty"` // see Scenario.Extended
+	// ScoredFromS is when the last of several nights begins. Finish times and their bounds count from then.
+	ScoredFromS float64 `json:"scored_from_s,omitempty"`
+
 	LimitS              float64  `json:"limit_s"`
 	NoticeS             float64  `json:"notice_s"`
 	CheckpointIntervalS float64  `json:"checkpoint_interval_s"`
@@ -34,12 +42,34 @@ type Topology struct {
 	Regions             []Region `json:"regions"`
 	Sites               []Site   `json:"sites"`
 	Pilots              []Pilot  `json:"pilots"`
+	RegionalStores      []Store  `json:"stores,omitempty"`            // beside the central ones
+	StoreBytesPerS      float64  `json:"store_bytes_per_s,omitempty"` // that any store can take in; 0 is no limit
+}
+
+// SelfSufficient returns the regions that have stores at two sites, where an output can be safe without leaving.
+func (t *Topology) SelfSufficient() map[string]bool {
+	regions, first, able := t.SiteRegions(), map[string]string{}, map[string]bool{}
+	for _, s := range t.RegionalStores {
+		r := regions[s.Site]
+		if first[r] = cmp.Or(first[r], s.Site); first[r] != s.Site {
+			able[r] = true
+		}
+	}
+	return able
+}
+
+// A Store stands at a site. An output is safe once stores at two sites have it.
+type Store struct {
+	Name string `json:"name"`
+	Site string `json:"site"`
 }
 
 // An Origin holds part of the archive. All regions share its egress.
 type Origin struct {
 	Name            string  `json:"name"`
 	EgressBytesPerS float64 `json:"egress_bytes_per_s"`
+	// Mirrors names the other origins whose files it has too.
+	Mirrors []string `json:"mirrors,omitempty"`
 }
 
 // A Region is a set of caches and sites behind one link.
@@ -63,6 +93,8 @@ func (r Region) CacheBytes() (n int64) {
 type CacheNode struct {
 	Name  string `json:"name"`
 	Bytes int64  `json:"bytes"`
+	// ServeBytesPerS limits what it sends to readers and other regions; 0 is no limit.
+	ServeBytesPerS float64 `json:"serve_bytes_per_s,omitempty"`
 }
 
 // Kinds of site.
@@ -78,28 +110,44 @@ type Site struct {
 	Region       string  `json:"region"`
 	Kind         string  `json:"kind"`
 	RTTToCacheMs float64 `json:"rtt_to_cache_ms"`
+	// LinkBytesPerS limits, each way, what its pilots read and upload together; 0 is no limit.
+	LinkBytesPerS float64 `json:"link_bytes_per_s,omitempty"`
 }
 
 // A Pilot is one borrowed machine. Slots are cores.
 type Pilot struct {
-	Name          string `json:"name"`
-	Site          string `json:"site"`
-	Slots         int    `json:"slots"`
-	MemoryMB      int64  `json:"memory_mb"`
-	OnlineAtStart bool   `json:"online_at_start"`
+	Name          string  `json:"name"`
+	Site          string  `json:"site"`
+	Slots         int     `json:"slots"`
+	MemoryMB      int64   `json:"memory_mb"`
+	OnlineAtStart bool    `json:"online_at_start"`
+	GPUs          int     `json:"gpus,omitempty"`
+	Speed         float64 `json:"speed,omitempty"` // see Pace
 }
 
+// Pace is the seconds of a job's compute_s that the pilot does in a second.
+func (p Pilot) Pace() float64 { return cmp.Or(p.Speed, 1) }
+
 // Fits reports whether the job could run on this pilot if it were empty.
-func (p Pilot) Fits(j *Job) bool { return j.Cores <= p.Slots && j.MemoryMB <= p.MemoryMB }
+func (p Pilot) Fits(j *Job) bool {
+	return j.Cores <= p.Slots && j.MemoryMB <= p.MemoryMB && j.GPUs <= p.GPUs
+}
 
 // A File is a line of files.jsonl.
 type File struct {
-	Name        string `json:"name"`
-	Dataset     Label  `json:"dataset"`
-	Size        int64  `json:"size"`
-	Origin      string `json:"origin"`
-	ContentSeed Label  `json:"content_seed"`
+	Name        string  `json:"name"`
+	Dataset     Label   `json:"dataset"`
+	Size        int64   `json:"size"`
+	Origin      string  `json:"origin"`
+	ContentSeed Label   `json:"content_seed"`
+	Layout      string  `json:"layout,omitempty"`
+	Cost        float64 `json:"cost,omitempty"` // see Weight
+	// AddedS is when it enters the archive and the catalogue.
+	AddedS float64 `json:"added_s,omitempty"`
 }
+
+// Weight is the compute that a byte of the file needs, against a byte of any other file of the same job.
+func (f *File) Weight() float64 { return cmp.Or(f.Cost, 1) }
 
 // Path is where the file lies in its origin's archive.
 func (f *File) Path() string { return strings.TrimLeft(f.Name, "/") }
@@ -133,6 +181,29 @@ type Job struct {
 	Checkpoints bool     `json:"checkpoints"`
 	Tag         string   `json:"tag"`
 	Slices      int      `json:"slices,omitempty"` // of each input; 0 if the job is not divisible
+
+	Columns     string `json:"columns,omitempty"` // the set that it reads of each input, in place of a span
+	GPUs        int    `json:"gpus,omitempty"`
+	OutputBytes int64  `json:"output_bytes,omitempty"` // see Topology.Output
+	Deliver     bool   `json:"deliver,omitempty"`      // its output must reach the centre
+	// Crashes are rising shares of ComputeS. The first attempt to come to each exits 1 there.
+	Crashes []float64 `json:"crashes,omitempty"`
+}
+
+// MostCrashes leaves a job the last of its three tries.
+const MostCrashes = 2
+
+// Output is the size of the job's result.
+func (t *Topology) Output(j *Job) int64 { return cmp.Or(j.OutputBytes, t.OutputBytes) }
+
+// WastedS is the compute that a job's crashes cost it under any scheduler: all that it had done, if it cannot save.
+func (j *Job) WastedS() (seconds float64) {
+	if !j.Saves() {
+		for _, at := range j.Crashes {
+			seconds += at * j.ComputeS
+		}
+	}
+	return seconds
 }
 
 // Span is the part of an input of that size which the job reads.
@@ -147,8 +218,8 @@ func (j *Job) Commits() bool { return j.Tag != TagFails && j.Tag != TagParked }
 // Work is the slot time that one uninterrupted run computes for.
 func (j *Job) Work() float64 { return j.ComputeS * float64(j.Cores) }
 
-// Actions of events. Throttle is this project's own addition: it multiplies a
-// region's link rate by Factor from then on.
+// Actions of events. Throttle multiplies a rate by Factor, for DurationS or else from then on:
+// a region's or a site's link, a cache's serving, a store's intake or an origin's egress.
 const (
 	Kill      = "kill"
 	Reclaim   = "reclaim"
@@ -179,7 +250,7 @@ const (
 	Follower = "follower"
 )
 
-// Every scenario has this many stores, and this many relays in each region.
+// Every scenario has this many central stores, and this many relays in each region.
 const (
 	Stores          = 3
 	RelaysPerRegion = 2
@@ -220,6 +291,39 @@ type Bounds struct {
 	MustCommit       int     `json:"must_commit"`
 	MustFail         int     `json:"must_fail"`
 	MustStayQueued   int     `json:"must_stay_queued"`
+
+	// DeliverS bounds the time until the last output is committed, and at the centre if its job says so.
+	DeliverS float64 `json:"deliver_s,omitempty"`
+	// Reasons has the time that each argument proves, of which those two are the largest.
+	Reasons map[string]float64 `json:"reasons,omitempty"`
+}
+
+// Extended reports whether the scenario is of the format's second version: it says so, or uses a key that describes
+// more of the grid or the work than the first could. Only then does virtual time model servers' faults and the time that bytes take within a region.
+func (s *Scenario) Extended() bool {
+	return s.Version >= 2 || len(s.RegionalStores) > 0 || s.StoreBytesPerS > 0 ||
+		slices.ContainsFunc(s.Origins, func(o Origin) bool { return len(o.Mirrors) > 0 }) ||
+		slices.ContainsFunc(s.Regions, func(r Region) bool {
+			return slices.ContainsFunc(r.CacheNodes, func(c CacheNode) bool { return c.ServeBytesPerS > 0 })
+		}) ||
+		slices.ContainsFunc(s.Sites, func(s Site) bool { return s.LinkBytesPerS > 0 }) ||
+		slices.ContainsFunc(s.Pilots, func(p Pilot) bool { return p.GPUs > 0 || p.Speed > 0 }) ||
+		slices.ContainsFunc(s.Files, func(f File) bool { return f.Cost > 0 }) ||
+		slices.ContainsFunc(s.Jobs, func(j Job) bool {
+			return j.Columns != "" || j.GPUs > 0 || j.OutputBytes > 0 || j.Deliver || len(j.Crashes) > 0
+		}) ||
+		slices.ContainsFunc(s.Events, func(e Event) bool { return e.Action == Throttle && (e.Kind != KindRegion || e.DurationS > 0) })
+}
+
+// Holders names the origins that have the files of one, itself first.
+func (t *Topology) Holders(origin string) []string {
+	holders := []string{origin}
+	for _, o := range t.Origins {
+		if o.Name != origin && slices.Contains(o.Mirrors, origin) {
+			holders = append(holders, o.Name)
+		}
+	}
+	return holders
 }
 
 // Seconds converts a time in a scenario to a duration.

@@ -18,8 +18,9 @@ func folder(t *testing.T, changes map[string]string) string {
 			"sites": [{"name": "s", "region": "r"}],
 			"pilots": [{"name": "with-region", "site": "s", "slots": 1, "memory_mb": 1}, {"name": "own-join", "site": "s", "slots": 1, "memory_mb": 1},
 				{"name": "never", "site": "s", "slots": 64, "memory_mb": 1}]}`,
-		"bounds.json": `{"finish_s": 1}`,
-		"files.jsonl": `{"name": "f", "dataset": 4, "size": 150001, "origin": "o", "content_seed": 12345678901234567890}` + "\r\n\r\n",
+		"columns.jsonl": `{"name": "c", "columns": ["a"]}`,
+		"bounds.json":   `{"finish_s": 1}`,
+		"files.jsonl":   `{"name": "f", "dataset": 4, "size": 150001, "origin": "o", "content_seed": 12345678901234567890}` + "\r\n\r\n",
 		"jobs.jsonl": `{"job": "j1", "inputs": ["f"], "start": 0.3, "fraction": 0.6, "tag": null}
 			{"job": 2, "cores": 64, "tag": "parked"}`,
 		"events.jsonl": `{"time_s": 9, "action": "join", "kind": "pilot", "target": "own-join"}
@@ -70,6 +71,13 @@ func TestBadFoldersAreRefusedWithTheCause(t *testing.T) {
 		`"g", which is not`:      {"jobs.jsonl": "\n" + `{"job": "x", "inputs": ["g"]}`},
 		"listed twice":           {"jobs.jsonl": "\n" + `{"job": "j1"}`},
 		"usable as a relative":   {"files.jsonl": `{"name": "../f", "origin": "o"}`},
+		"which has no layout":    {"jobs.jsonl": "\n" + `{"job": "x", "inputs": ["f"], "columns": "c"}`},
+		`column set "d"`:         {"jobs.jsonl": "\n" + `{"job": "x", "columns": "d"}`},
+		"no start or fraction":   {"jobs.jsonl": "\n" + `{"job": "x", "columns": "c", "fraction": 0.5}`},
+		"up to 2 crashes":        {"jobs.jsonl": "\n" + `{"job": "x", "crashes": [0.1, 0.2, 0.3]}`},
+		`layout "m"`:             {"files.jsonl": `{"name": "g", "origin": "o", "layout": "m"}`},
+		"before its input":       {"files.jsonl": `{"name": "g", "origin": "o", "added_s": 1}`, "jobs.jsonl": "\n" + `{"job": "x", "inputs": ["g"]}`},
+		"a factor above 0":       {"events.jsonl": "\n" + `{"action": "throttle", "kind": "cache", "target": "c", "duration_s": 1}`},
 		`has the action "flood"`: {"events.jsonl": "\n" + `{"action": "flood"}`},
 	} {
 		if _, err := Load(folder(t, change)); err == nil || !strings.Contains(err.Error(), want) {

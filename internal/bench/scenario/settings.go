@@ -15,8 +15,14 @@ func (t *Topology) LeaseS() float64 {
 // HalfLifeS is fair share's half-life: as in production, a day to a save interval of 5 minutes.
 func (t *Topology) HalfLifeS() float64 { return 288 * t.CheckpointIntervalS }
 
+// Hours is the real time that so many of the scenario's seconds stand for, given a real save interval of 5 minutes.
+func (t *Topology) Hours(seconds float64) float64 { return seconds / t.CheckpointIntervalS / 12 }
+
+// GPUTag is what an operator gives the pilots that have GPUs, and what a user requires of a pilot for a job that needs one.
+const GPUTag = "gpu"
+
 // Streams reports whether the job's user would ask for its inputs as URLs.
-func (j *Job) Streams() bool { return j.Fraction < 1 }
+func (j *Job) Streams() bool { return j.Fraction < 1 || j.Columns != "" }
 
 // Reclaimable reports whether the site's admin would say that its machines can be taken back.
 func (s Site) Reclaimable() bool { return s.Kind != University }

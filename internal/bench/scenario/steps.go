@@ -8,7 +8,7 @@ import (
 // A Step is one slice of one input of a divisible job.
 type Step struct {
 	Input, Slice   int
-	Offset, Length int64 // in the input's file
+	Offset, Length int64 // within the input's Extent
 	ComputeS       float64
 }
 
@@ -21,33 +21,23 @@ func (j *Job) Saves() bool { return j.Checkpoints || j.Divisible() }
 // StepCount is the number of a divisible job's steps, and 0 for any other job.
 func (j *Job) StepCount() int { return len(j.Inputs) * j.Slices }
 
-// Sizes maps each file's name to its size.
-type Sizes map[string]int64
-
-// Sizes returns the sizes of the scenario's files.
-func (s *Scenario) Sizes() Sizes {
-	sizes := make(Sizes, len(s.Files))
-	for _, f := range s.Files {
-		sizes[f.Name] = f.Size
-	}
-	return sizes
-}
-
 // Steps lists a divisible job's steps in order: every slice of its first input, and so on.
-func (j *Job) Steps(sizes Sizes) []Step {
-	steps, total := make([]Step, 0, j.StepCount()), int64(0)
+func (j *Job) Steps(a *Archive) []Step {
+	steps, total := make([]Step, 0, j.StepCount()), 0.0
 	for i, name := range j.Inputs {
-		offset, n := j.Span(sizes[name])
-		total += n
+		f := a.File(name)
+		offset, n := a.Extent(j, f)
+		total += float64(n) * f.Weight()
 		for k := range j.Slices {
 			from, to := n*int64(k)/int64(j.Slices), n*int64(k+1)/int64(j.Slices)
-			steps = append(steps, Step{Input: i, Slice: k, Offset: offset + from, Length: to - from})
+			steps = append(steps, Step{Input: i, Slice: k, Offset: offset + from, Length: to - from, ComputeS: float64(to-from) * f.Weight()})
 		}
 	}
 	for i := range steps {
-		steps[i].ComputeS = j.ComputeS / float64(len(steps))
 		if total > 0 {
-			steps[i].ComputeS = j.ComputeS * float64(steps[i].Length) / float64(total)
+			steps[i].ComputeS = j.ComputeS * steps[i].ComputeS / total
+		} else {
+			steps[i].ComputeS = j.ComputeS / float64(len(steps))
 		}
 	}
 	return steps
@@ -55,11 +45,11 @@ func (j *Job) Steps(sizes Sizes) []Step {
 
 // LengthS is the least time in which any number of slots can run the job: its
 // longest step if it is divisible, and otherwise all of it.
-func (j *Job) LengthS(sizes Sizes) (longest float64) {
+func (j *Job) LengthS(a *Archive) (longest float64) {
 	if !j.Divisible() {
 		return j.ComputeS
 	}
-	for _, step := range j.Steps(sizes) {
+	for _, step := range j.Steps(a) {
 		longest = max(longest, step.ComputeS)
 	}
 	return longest
@@ -67,7 +57,7 @@ func (j *Job) LengthS(sizes Sizes) (longest float64) {
 
 // StepOutput is the size of the output of each of a divisible job's steps. It holds at least the step's digest.
 func (t *Topology) StepOutput(j *Job) int64 {
-	padded := t.OutputBytes / int64(j.StepCount())
+	padded := t.Output(j) / int64(j.StepCount())
 	if t.StepOutputBytes != nil {
 		padded = *t.StepOutputBytes
 	}

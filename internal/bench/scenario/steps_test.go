@@ -6,13 +6,17 @@ import (
 	"testing"
 )
 
+func twoFiles(a, b int64) *Archive {
+	return (&Scenario{Files: []File{{Name: "a", Size: a}, {Name: "b", Size: b}}}).Archive()
+}
+
 func TestStepsFollowTheFormat(t *testing.T) {
 	j := &Job{Inputs: []string{"a", "b"}, Start: 0.5, Fraction: 0.5, Slices: 2, ComputeS: 16}
 	want := []Step{{0, 0, 7, 3, 6}, {0, 1, 10, 4, 8}, {1, 0, 1, 0, 0}, {1, 1, 1, 1, 2}}
-	if got := j.Steps(Sizes{"a": 15, "b": 3}); !reflect.DeepEqual(got, want) {
+	if got := j.Steps(twoFiles(15, 3)); !reflect.DeepEqual(got, want) {
 		t.Errorf("got %v", got)
 	}
-	if got := j.LengthS(Sizes{}); got != 4 {
+	if got := j.LengthS(twoFiles(0, 0)); got != 4 {
 		t.Errorf("a step that reads nothing lasts %g s", got)
 	}
 	for want, topology := range map[int64]Topology{250: {OutputBytes: 1001}, 32: {OutputBytes: 1001, StepOutputBytes: new(int64(0))}, 5000: {StepOutputBytes: new(int64(5000))}} {
@@ -34,7 +38,7 @@ func TestFluidFairShare(t *testing.T) {
 			{User: "w", Task: "e", ComputeS: 2, Cores: 1, Tag: TagParked},
 		},
 	}
-	got := s.Turnarounds([]float64{40, 40, 8, 13, 100})
+	got := s.Turnarounds(s.Archive(), []float64{40, 40, 8, 13, 100})
 	for i, want := range []float64{4 + 16.0/3, 30, 4, 2} {
 		if math.Abs(got.Tasks[i].IdealS-want) > 0.01 {
 			t.Errorf("%+v, want %g", got.Tasks[i], want)

@@ -44,7 +44,8 @@ func (t *Topology) Members(kind, target string) []string {
 }
 
 // Timeline resolves the events, in time order. It opens with a join, at time 0,
-// of the pilots that are online at the start. A reclaim is followed by its kill.
+// of the pilots that are online at the start. A reclaim is followed by its kill,
+// and a throttle that has a duration by its inverse.
 //
 // The join of a site or region starts its servers, the pilots that went down
 // with a site or region, and those that have never run. Of the last it leaves
@@ -88,6 +89,9 @@ func (s *Scenario) Timeline() []Move {
 		if e.Action == Reclaim {
 			m.Action, m.TimeS, m.AfterNotice = Kill, e.TimeS+s.Notice(e), true
 			moves = append(moves, m)
+		} else if e.Action == Throttle && e.DurationS > 0 {
+			m.TimeS, m.Factor, m.DurationS = e.TimeS+e.DurationS, 1/e.Factor, 0
+			moves = append(moves, m)
 		}
 	}
 	slices.SortStableFunc(moves, func(a, b Move) int { return cmp.Compare(a.TimeS, b.TimeS) })
@@ -108,7 +112,7 @@ func (s *Scenario) absentPilots() map[string]string {
 	}
 	var parked []Job
 	for _, j := range s.Jobs {
-		if j.Tag == TagParked && !slices.ContainsFunc(parked, func(o Job) bool { return o.Cores <= j.Cores && o.MemoryMB <= j.MemoryMB }) {
+		if j.Tag == TagParked && !slices.ContainsFunc(parked, func(o Job) bool { return o.Cores <= j.Cores && o.MemoryMB <= j.MemoryMB && o.GPUs <= j.GPUs }) {
 			parked = append(parked, j)
 		}
 	}

@@ -55,19 +55,25 @@ func QuantilesOf(samples []float64) Quantiles {
 	return Quantiles{at(0.5), at(0.9), at(0.99)}
 }
 
-// Turnarounds takes the time at which each of Tasks ended, or the run did if that came first.
-func (s *Scenario) Turnarounds(endedS []float64) (all Turnarounds) {
+// Turnarounds takes the time at which each of Tasks ended, or the run did if that came first. It leaves out the tasks of earlier nights.
+func (s *Scenario) Turnarounds(a *Archive, endedS []float64) (all Turnarounds) {
 	tasks := s.Tasks()
-	fluids := s.fluids(tasks)
+	fluids := s.fluids(a, tasks)
 	s.pour(fluids)
+	work := s.Bounds.WorkSlotS
+	for _, f := range fluids {
+		if f.submitS < s.ScoredFromS {
+			work -= f.work
+		}
+	}
 	for i, t := range tasks {
 		f, size := fluids[i], "large"
 		switch {
-		case f.work == 0:
+		case f.work == 0 || t.SubmitS < s.ScoredFromS:
 			continue
 		case slices.ContainsFunc(t.Jobs, func(i int) bool { return s.Jobs[i].Tag == TagSmall }):
 			size = "small"
-		case f.work < largeShare*s.Bounds.WorkSlotS:
+		case f.work < largeShare*work:
 			size = "medium"
 		}
 		all.Tasks = append(all.Tasks, TaskTurnaround{t.User, t.Name, size, max(0, endedS[i]-t.SubmitS), f.endS - t.SubmitS})
@@ -99,13 +105,13 @@ type fluid struct {
 	notBeforeS, want float64
 }
 
-func (s *Scenario) fluids(tasks []Task) []*fluid {
-	fluids, sizes := make([]*fluid, len(tasks)), s.Sizes()
+func (s *Scenario) fluids(a *Archive, tasks []Task) []*fluid {
+	fluids := make([]*fluid, len(tasks))
 	for i, t := range tasks {
 		f := &fluid{user: t.User, submitS: t.SubmitS, endS: s.LimitS}
 		for _, at := range t.Jobs {
 			if j := &s.Jobs[at]; j.Commits() {
-				f.work, f.notBeforeS = f.work+j.Work(), max(f.notBeforeS, j.SubmitS+j.LengthS(sizes))
+				f.work, f.notBeforeS = f.work+j.Work(), max(f.notBeforeS, j.SubmitS+j.LengthS(a))
 			}
 		}
 		f.left, f.width, fluids[i] = f.work, f.work/(f.notBeforeS-f.submitS), f
@@ -173,8 +179,8 @@ func (s *Scenario) slotSeconds(tick float64) []float64 {
 	}
 	for _, p := range s.Pilots {
 		for _, span := range presence[p.Name] {
-			change(span.From, float64(p.Slots))
-			change(span.To, -float64(p.Slots))
+			change(span.From, float64(p.Slots)*p.Pace())
+			change(span.To, -float64(p.Slots)*p.Pace())
 		}
 	}
 	for i := 1; i < ticks; i++ {

@@ -13,13 +13,14 @@ import (
 
 // A cache holds the files of its region that it owns, and evicts them whole.
 type cache struct {
-	name   string
-	region *region
-	up     bool
-	size   int64
-	used   float64
-	disk   []*replica                     // what it had when it stopped
-	byRank [schedule.Pinned + 1]list.List // least recently used first
+	server
+	region  *region
+	up      bool // in the grid, and not only running
+	serving *pipe
+	size    int64
+	used    float64
+	disk    []*replica                     // what it had when it stopped
+	byRank  [schedule.Pinned + 1]list.List // least recently used first
 }
 
 func (c *cache) room() int64 { return blockstore.Room(c.size, 0) }
@@ -30,13 +31,14 @@ func (c *cache) traffic() schedule.Traffic {
 
 // A replica is what a region has of a file.
 type replica struct {
-	file    int32
-	cache   *cache
-	parts   uint64
-	asked   uint64 // by readers, and not here yet
-	rank    schedule.Rank
-	elem    *list.Element
-	waiting []*attempt
+	file        int32
+	cache       *cache
+	held        holding
+	wanted      holding // that, and what readers have asked for
+	bytes, owed float64 // the size of the first, and of the rest of the second
+	rank        schedule.Rank
+	elem        *list.Element
+	waiting     []*attempt
 }
 
 func (r *region) owner(file uint64) *cache {
@@ -75,7 +77,9 @@ func (w *world) startCache(c *cache) {
 			r.add(old.file, c)
 		}
 		if r.copies[old.file].cache.up {
-			w.store(r, old.file, old.parts)
+			for _, p := range append([]portion{{parts: old.held.parts}}, old.held.patches...) {
+				w.store(r, old.file, p)
+			}
 		}
 	}
 	c.disk = nil
@@ -91,6 +95,15 @@ func (w *world) stopCache(c *cache) {
 	c.up, r.up, r.staging = false, slices.DeleteFunc(r.up, func(o *cache) bool { return o == c }), nil
 	w.sched.RemoveCache(c.name)
 	w.vacate(c)
+	if c.serving == nil {
+		return
+	}
+	for _, s := range slices.Clone(c.serving.shares) {
+		if a := s.flow.reader; s.pipe != nil {
+			w.abandon(a)
+			w.advance(a)
+		}
+	}
 }
 
 // vacate sends the readers of a cache that is down to the files' next owners.
@@ -98,25 +111,30 @@ func (w *world) vacate(c *cache) {
 	r := c.region
 	var waiting []*attempt
 	c.each(func(held *replica) {
-		if held.parts != 0 {
+		if held.held.parts != 0 || held.bytes > 0 {
 			c.disk = append(c.disk, held)
 		}
-		waiting, r.backlog = append(waiting, held.waiting...), r.backlog-w.files[held.file].bytes(held.asked)
+		waiting, r.backlog = append(waiting, held.waiting...), r.backlog-held.owed
 		c.byRank[held.rank].Remove(held.elem)
 		delete(r.copies, held.file)
 	})
 	c.used = 0
-	r.demand = slices.DeleteFunc(r.demand, func(t transfer) bool { return r.copies[t.file] == nil })
+	gone := func(t transfer) bool { return r.copies[t.file] == nil }
+	r.demand, r.parked = slices.DeleteFunc(r.demand, gone), slices.DeleteFunc(r.parked, gone)
 	for _, a := range waiting {
+		a.awaits = nil
 		w.advance(a)
 	}
 }
 
 func (w *world) moveCache(c *cache, m scenario.Move) {
+	if m.Action == scenario.Join || ends(m.Event) {
+		c.down = m.Action != scenario.Join
+	}
 	switch {
-	case m.Action == scenario.Join && !c.up:
+	case c.reachable() && m.Action == scenario.Join && !c.up:
 		w.startCache(c)
-	case m.Stops() && m.Action != scenario.Reclaim && c.up:
+	case ends(m.Event) && c.up:
 		w.stopCache(c)
 	}
 	if m.Action == scenario.Wipe {
@@ -149,61 +167,67 @@ func (w *world) obey(o schedule.Orders) {
 		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
 	}
 	for _, st := range o.Stage {
-		r.staging = append(r.staging, transfer{file: int32(st.File), parts: st.Parts, from: w.byName[st.From]})
+		r.staging = append(r.staging, transfer{file: int32(st.File), portion: ordered(st), from: w.byName[st.From]})
 	}
 	for _, rk := range o.Ranks {
 		id := int32(rk.File)
 		if r.ranks[id] = rk.Rank; rk.Rank == schedule.Ordinary {
 			delete(r.ranks, id)
 		}
-		if c := r.copies[id]; c != nil && c.rank != rk.Rank {
-			c.cache.byRank[c.rank].Remove(c.elem)
-			c.rank, c.elem = rk.Rank, c.cache.byRank[rk.Rank].PushBack(c)
+		if c := r.copies[id]; c != nil {
+			c.rerank(rk.Rank)
 		}
 	}
 }
 
+func (c *replica) rerank(rank schedule.Rank) {
+	if c.rank != rank {
+		c.cache.byRank[c.rank].Remove(c.elem)
+		c.rank, c.elem = rank, c.cache.byRank[rank].PushBack(c)
+	}
+}
+
 // mayStage reports whether the rest of a file fits beside what is pinned. Unlike a reader, an order waits until it does.
-func (w *world) mayStage(r *region, id int32) bool {
-	c := r.touch(id)
-	need := c.cache.used + w.files[id].bytes(^c.parts) - float64(c.cache.room())
+func (w *world) mayStage(r *region, t *transfer) bool {
+	c := r.touch(t.file)
+	need := c.cache.used + w.blocks.lacking(&w.files[t.file], &c.held, portion{t.columns, schedule.Whole}) - float64(c.cache.room())
 	for rank := range schedule.Pinned {
 		for e := c.cache.byRank[rank].Front(); e != nil && need > 0; e = e.Next() {
-			if other := e.Value.(*replica); other != c && other.asked == 0 {
-				need -= w.files[other.file].bytes(other.parts)
+			if other := e.Value.(*replica); other != c && other.owed == 0 {
+				need -= other.bytes
 			}
 		}
 	}
 	return need <= 0
 }
 
-// store puts parts of a file into r, evicts to make room, and wakes the readers that waited.
-func (w *world) store(r *region, id int32, parts uint64) {
+// store puts a portion of a file into r, evicts to make room, and wakes the readers that waited.
+func (w *world) store(r *region, id int32, p portion) {
 	c, f := r.touch(id), &w.files[id]
 	owner := c.cache
-	owner.used += f.bytes(parts &^ c.parts)
-	r.backlog -= f.bytes(parts & c.asked)
-	c.parts, c.asked = c.parts|parts, c.asked&^parts
-	w.sched.SetWarmth(owner.name, uint64(id), c.parts)
+	before, added := c.held.parts, w.blocks.add(f, &c.held, p)
+	paid := added - w.blocks.add(f, &c.wanted, p)
+	owner.used, c.bytes, c.owed, r.backlog = owner.used+added, c.bytes+added, c.owed-paid, r.backlog-paid
+	if p.columns == nil || c.held.parts != before {
+		w.tellWarmth(c)
+	}
 	waiting := c.waiting
 	c.waiting = nil
-	for _, a := range waiting {
-		w.advance(a)
-	}
+	w.wake(c, waiting)
 	used := func() float64 { return owner.used }
 	if f.size > owner.room() { // it passes through, in the place of its own blocks
-		used = func() float64 { return owner.used - f.bytes(c.parts) + min(f.bytes(c.parts), float64(owner.room())/4) }
+		used = func() float64 { return owner.used - c.bytes + min(c.bytes, float64(owner.room())/4) }
 	}
 	for rank := range owner.byRank {
 		if schedule.Rank(rank) == schedule.Pinned && c.rank != schedule.Pinned { // what no pin covers passes through instead
-			if used() > float64(owner.room()) && c.asked == 0 && r.copies[id] == c {
+			if used() > float64(owner.room()) && c.owed == 0 && r.copies[id] == c {
 				w.evict(r, c)
 			}
 			return
 		}
 		for e := owner.byRank[rank].Front(); e != nil && used() > float64(owner.room()); {
 			victim := e.Value.(*replica)
-			if e = e.Next(); victim != c && victim.asked == 0 {
+			if e = e.Next(); victim != c && victim.owed == 0 {
 				w.evict(r, victim)
 			}
 		}
@@ -211,12 +235,12 @@ func (w *world) store(r *region, id int32, parts uint64) {
 }
 
 func (w *world) evict(r *region, c *replica) {
-	bytes := w.files[c.file].bytes(c.parts)
 	if c.rank == schedule.Pinned {
-		w.pinnedEvicted += bytes
+		w.pinnedEvicted += c.bytes
 	}
-	c.cache.used -= bytes
+	c.cache.used -= c.bytes
 	c.cache.byRank[c.rank].Remove(c.elem)
 	delete(r.copies, c.file)
-	w.sched.SetWarmth(c.cache.name, uint64(c.file), 0)
+	c.held = holding{}
+	w.tellWarmth(c)
 }

@@ -1,23 +1,35 @@
 package virtual
 
 import (
-	"math/bits"
 	"slices"
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
 )
 
-type origin struct{ rate, budget float64 }
+type origin struct {
+	server
+	rate, budget float64
+	holders      []*origin // of its files: itself, and then its mirrors
+}
 
 type file struct {
 	size   int64
 	origin *origin
 }
 
-func (f *file) bytes(parts uint64) float64 {
-	return float64(f.size) * float64(bits.OnesCount64(parts)) / 64
+// source is the origin that sends a file now, or nil.
+func (w *world) source(id int32) *origin {
+	for _, o := range w.files[id].origin.holders {
+		if o.reachable() && w.Files[id].AddedS <= w.now {
+			return o
+		}
+	}
+	return nil
 }
+
+// A site's link carries what its pilots read and upload.
+type site struct{ in, out *pipe }
 
 // parts returns the 64ths that a read of the range brings in, given that caches fetch whole blocks.
 func (f *file) parts(offset, length int64) uint64 {
@@ -38,9 +50,13 @@ type region struct {
 	up       []*cache
 	copies   map[int32]*replica
 	ranks    map[int32]schedule.Rank
-	seen     map[int32]uint64 // parts ever fetched from an origin
+	seen     map[int32]holding // ever fetched from an origin
 	demand   []transfer
+	parked   []transfer // demand for which no origin is up
 	staging  []transfer
+	out      *pipe // for outputs, at what the link has left
+	stores   []*store
+	cutUntil float64
 	backlog  float64 // bytes of demand
 	parts    float64 // bytes of steps' outputs that are coming in, ahead of all else
 	outbound float64 // when the link has sent the outputs given to it
@@ -54,39 +70,58 @@ type region struct {
 }
 
 type transfer struct {
-	file   int32
-	parts  uint64
+	file int32
+	portion
 	from   *region // nil is the origin
 	credit float64 // bytes that have come toward the next part
 }
 
 func (w *world) loadData() {
-	w.origins = make([]origin, len(w.Origins))
-	origins := map[string]*origin{}
-	for i, o := range w.Origins {
-		w.origins[i].rate, origins[o.Name] = o.EgressBytesPerS, &w.origins[i]
+	w.origins = map[string]*origin{}
+	for _, o := range w.Origins {
+		w.origins[o.Name] = &origin{server: server{name: o.Name}, rate: o.EgressBytesPerS}
 	}
-	for _, f := range w.Files {
-		w.files = append(w.files, file{f.Size, origins[f.Origin]})
+	for name, o := range w.origins {
+		for _, holder := range w.Holders(name) {
+			o.holders = append(o.holders, w.origins[holder])
+		}
+	}
+	w.files = make([]file, len(w.Files))
+	for i, f := range w.Files {
+		w.files[i] = file{f.Size, w.origins[f.Origin]}
 	}
 	w.byName, w.caches = map[string]*region{}, map[string]*cache{}
 	for _, r := range w.Regions {
 		reg := &region{
-			name: r.Name, rate: r.LinkBytesPerS,
-			copies: map[int32]*replica{}, ranks: map[int32]schedule.Rank{}, seen: map[int32]uint64{},
+			name: r.Name, rate: r.LinkBytesPerS, out: &pipe{},
+			copies: map[int32]*replica{}, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
-			w.caches[n.Name] = &cache{name: n.Name, region: reg, size: n.Bytes}
+			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS)}
 			reg.caches = append(reg.caches, w.caches[n.Name])
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg
 	}
+	w.sites, w.stores = map[string]*site{}, map[string]*store{}
+	for _, s := range w.Sites {
+		w.sites[s.Name] = &site{w.newPipe(s.LinkBytesPerS), w.newPipe(s.LinkBytesPerS)}
+	}
+	addStore := func(to *[]*store, name, site string) {
+		w.stores[name] = &store{server{name: name}, site, w.newPipe(w.StoreBytesPerS)}
+		*to = append(*to, w.stores[name])
+	}
+	for i := range scenario.Stores {
+		addStore(&w.central, scenario.StoreName(i), "")
+	}
+	regions := w.SiteRegions()
+	for _, s := range w.RegionalStores {
+		addStore(&w.byName[regions[s.Site]].stores, s.Name, s.Site)
+	}
 }
 
 func (w *world) warmCaches() {
-	index := w.FileIndex()
 	for _, warm := range w.Warm {
-		w.store(w.byName[warm.Region], int32(index[warm.File]), schedule.Whole)
+		w.store(w.byName[warm.Region], w.archive.Index(warm.File), portion{parts: schedule.Whole})
 	}
 	for i, r := range w.regions {
 		for _, c := range r.caches {
@@ -100,30 +135,39 @@ func (w *world) warmCaches() {
 	}
 }
 
-// ask has the link bring what r lacks of the parts, and returns their size.
-func (w *world) ask(r *region, c *replica, parts uint64) float64 {
-	if parts &^= c.parts | c.asked; parts == 0 {
-		return 0
+// ask has the link bring what r lacks of a portion and has not asked for, and returns its size.
+func (w *world) ask(r *region, c *replica, p portion) float64 {
+	p.parts &^= c.wanted.parts
+	bytes := w.blocks.add(&w.files[c.file], &c.wanted, p)
+	if bytes > 0 {
+		c.owed, r.backlog = c.owed+bytes, r.backlog+bytes
+		r.demand = append(r.demand, transfer{file: c.file, portion: p})
 	}
-	bytes := w.files[c.file].bytes(parts)
-	c.asked |= parts
-	r.backlog += bytes
-	r.demand = append(r.demand, transfer{file: c.file, parts: parts})
 	return bytes
 }
 
-// flow runs the links for one step. Regions take turns to draw first on the origins.
+// unpark has the misses that found no origin try again.
+func (w *world) unpark() {
+	for _, r := range w.regions {
+		r.demand, r.parked = append(r.parked, r.demand...), nil
+	}
+}
+
+// flow runs the links and pipes for one step. Regions take turns to draw first on the origins.
+// A region's way out carries steps' outputs first, then jobs' outputs, and then what it lends.
 func (w *world) flow() {
-	for i := range w.origins {
-		w.origins[i].budget = min(w.origins[i].budget, 0) + w.origins[i].rate*w.step
+	for _, o := range w.origins {
+		o.budget = min(o.budget, 0) + o.rate*w.step
 	}
 	for _, r := range w.regions {
-		r.spare = r.rate * (w.step - min(max(r.outbound-w.now, 0), w.step))
+		if r.spare = 0; !w.cutOff(r) {
+			r.spare = r.out.run(r.rate * (w.step - min(max(r.outbound-w.now, 0), w.step)))
+		}
 	}
 	w.turn++
 	for i := range w.regions {
 		r := w.regions[(i+w.turn)%len(w.regions)]
-		if len(r.up) == 0 {
+		if len(r.up) == 0 || w.cutOff(r) {
 			continue
 		}
 		before := r.fetched
@@ -138,11 +182,19 @@ func (w *world) flow() {
 		traffic.Fetched, traffic.Backlog = int64(r.fetched-before), int64(max(r.backlog, 0))
 		w.sched.SetTraffic(r.up[0].name, traffic)
 	}
+	for _, p := range w.pipes {
+		p.run(p.rate * w.step)
+	}
 }
 
-// holds reports whether r, which may be nil, can send the parts to another region.
-func (r *region) holds(id int32, parts uint64) bool {
-	return r != nil && r.copies[id] != nil && parts&^r.copies[id].parts == 0
+// lender returns the cache that can send a transfer from another region, or nil.
+func (w *world) lender(t *transfer) *cache {
+	if t.from == nil || w.cutOff(t.from) {
+		return nil
+	} else if c := t.from.copies[t.file]; c != nil && w.blocks.lacking(&w.files[t.file], &c.held, t.portion) == 0 {
+		return c.cache
+	}
+	return nil
 }
 
 // carry spends the link's budget on a queue of transfers, and returns what is left of it.
@@ -150,8 +202,15 @@ func (r *region) holds(id int32, parts uint64) bool {
 func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 	for i := 0; i < len(*queue) && budget > 0; {
 		t := &(*queue)[i]
-		if c := r.copies[t.file]; c != nil {
-			t.parts &^= c.parts
+		c := r.copies[t.file]
+		if c != nil {
+			t.parts &^= c.held.parts
+		}
+		if queue == &r.demand && t.parts != 0 && w.source(t.file) == nil {
+			r.parked, t.parts = append(r.parked, *t), 0
+			for _, a := range r.touch(t.file).waiting {
+				w.watchStall(a, t.file)
+			}
 		}
 		if t.parts == 0 && i == 0 {
 			*queue = (*queue)[1:]
@@ -160,11 +219,13 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 			*queue = slices.Delete(*queue, i, i+1)
 			continue
 		}
-		if queue == &r.staging && !w.mayStage(r, t.file) {
+		if queue == &r.staging && !w.mayStage(r, t) {
 			break
 		}
 		sent, done := w.send(r, t, budget)
-		budget -= sent
+		if budget -= sent; queue == &r.demand {
+			w.meter.Missed += sent
+		}
 		if !done && queue == &r.demand {
 			break
 		} else if !done {
@@ -176,25 +237,41 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 
 // send moves as much of a transfer as the budget and its source allow.
 func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done bool) {
-	f := &w.files[t.file]
-	egress := &f.origin.budget
-	if t.from.holds(t.file, t.parts) {
-		egress = &t.from.spare
+	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.source(t.file)
+	if c := r.copies[t.file]; c != nil {
+		held = &c.held
 	}
-	sent = max(0, min(budget, *egress, f.bytes(t.parts)-t.credit))
+	var egress *float64
+	switch {
+	case lender != nil:
+		egress = &t.from.spare
+	case origin != nil:
+		egress = &origin.budget
+	default:
+		return 0, false
+	}
+	sent = max(0, min(budget, *egress, w.blocks.lacking(f, held, t.portion)-t.credit))
 	*egress, t.credit = *egress-sent, t.credit+sent
-	var landed uint64
-	for part := f.bytes(1); t.parts != 0 && t.credit >= part*(1-1e-9); t.credit -= part {
-		landed |= t.parts & -t.parts
-		t.parts &= t.parts - 1
+	if lender == nil {
+		w.meter.FromOrigins += sent
+	} else if w.meter.Lent += sent; lender.serving != nil {
+		lender.serving.debt += sent
+	}
+	landed, bytes := portion{columns: t.columns}, 0.0
+	for t.parts != 0 {
+		next := t.parts & -t.parts
+		part := w.blocks.lacking(f, held, portion{t.columns, next})
+		if t.credit < part*(1-1e-9) {
+			break
+		}
+		t.credit, t.parts, landed.parts, bytes = t.credit-part, t.parts&^next, landed.parts|next, bytes+part
 	}
 	id, done := t.file, t.parts == 0
-	if landed != 0 {
-		r.fetched += f.bytes(landed)
-		if egress == &f.origin.budget {
-			r.fromOrigins += f.bytes(landed)
-			r.distinct += f.bytes(landed &^ r.seen[id])
-			r.seen[id] |= landed
+	if landed.parts != 0 {
+		if r.fetched += bytes; lender == nil {
+			seen := r.seen[id]
+			r.fromOrigins, r.distinct = r.fromOrigins+bytes, r.distinct+w.blocks.add(f, &seen, landed)
+			r.seen[id] = seen
 		}
 		w.store(r, id, landed)
 	}

@@ -41,24 +41,46 @@ func (w *world) cut(b schedule.Binding) *unit {
 // observe reports a's progress now and then.
 func (w *world) observe(a *attempt) {
 	w.after(max(w.lease/3, w.step*stepsPerJob/10), func() {
-		if a.state != over {
-			step := a.steps.at(a.reached(w.now))
-			usage := schedule.Usage{Computed: a.reached(w.now) - a.from, Next: uint32(step)}
+		if a.state == over {
+			return
+		}
+		reached := a.reached(w.now)
+		usage := schedule.Usage{Computed: a.computedS(reached)}
+		if a.job.Divisible() {
+			step := a.steps.at(reached)
+			usage.Next = uint32(step)
 			for _, done := range a.steps[min(a.steps.at(a.from), step):step] {
 				usage.Read += done.Length
 			}
-			w.sched.Observe(a.id, usage)
-			w.observe(a)
+		} else {
+			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
+		w.sched.Observe(a.id, usage)
+		w.observe(a)
 	})
 }
 
-// reached is how much of its job's compute is behind a.
-func (a *attempt) reached(now float64) float64 {
-	if a.state != computing {
-		return a.done
+// shareOf is a unit's part of its job, as the sizes of their inputs have it.
+func (w *world) shareOf(u *unit) float64 {
+	var own, all float64
+	for i, id := range u.inputs {
+		size := float64(w.files[id].size) + 1
+		own += size * float64(max(0, min(int(u.end), (i+1)*u.Slices)-max(int(u.id.Piece), i*u.Slices)))
+		all += size * float64(u.Slices)
 	}
-	return min(a.done+now-a.since, a.until)
+	return own / all
+}
+
+// restart has a job run again from its first step, since its merge could not get the parts.
+func (w *world) restart(a *attempt) {
+	if a.state == over {
+		return
+	}
+	w.leave(a, false, func() {
+		u := &unit{job: a.job.job, id: a.id, end: a.job.steps()}
+		u.id.Piece, u.units, u.home, u.stepsDone = 0, []*unit{u}, nil, 0
+		w.requeue(u)
+	})
 }
 
 // trim has an attempt give up steps that it has not started, unless it has ended meanwhile.
@@ -86,12 +108,13 @@ func (w *world) trim(t schedule.Trim) {
 
 // sendPart has bytes of steps' outputs cross two regions' links, and returns when they will have.
 func (w *world) sendPart(bytes int64, from, to *region) float64 {
-	if from == to {
+	if from == to || w.cutOff(to) { // a part that cannot go home stays where it was made
 		return w.now
 	}
 	from.outbound = max(from.outbound, w.now) + float64(bytes)/from.rate
 	to.parts += float64(bytes)
 	w.partBytes += float64(bytes)
+	w.meter.Parts += float64(bytes)
 	return max(from.outbound, w.now+to.parts/to.rate)
 }
 
@@ -114,7 +137,7 @@ func (w *world) storePart(a *attempt) {
 
 // gather returns how long u waits for its job's parts, if it is a merge in r.
 func (w *world) gather(u *unit, r *region) float64 {
-	if !u.merge() {
+	if !u.merge() || w.extended { // see recover
 		return 0
 	}
 	return w.sendPart(int64(u.StepCount())*w.StepOutput(u.Job), u.home, r) - w.now

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"math"
+	"slices"
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
@@ -11,7 +12,10 @@ func (w *world) move(m scenario.Move) {
 	if m.Action == scenario.Throttle && m.Kind == scenario.KindRegion {
 		w.byName[m.Target].rate *= m.Factor
 	}
-	if !modelled(m.Event) && !m.AfterNotice {
+	if w.extended {
+		w.moveExtended(m)
+	}
+	if !w.modelled(m.Event) && !m.AfterNotice {
 		w.leftOut[m.Action+" "+m.Kind]++
 	}
 	for _, name := range m.Nodes {
@@ -20,7 +24,7 @@ func (w *world) move(m scenario.Move) {
 		}
 		p := w.pilots[name]
 		switch {
-		case p == nil || (p.id == 0) != (m.Action == scenario.Join):
+		case p == nil || w.extended && w.unheard(p, m) || (p.id == 0) != (m.Action == scenario.Join):
 		case m.Action == scenario.Join:
 			w.join(p)
 		case m.Action == scenario.Reclaim:
@@ -35,7 +39,10 @@ func (w *world) move(m scenario.Move) {
 }
 
 // modelled reports whether all of an event's effect is in the model.
-func modelled(e scenario.Event) bool {
+func (w *world) modelled(e scenario.Event) bool {
+	if w.extended && e.Kind != scenario.KindRelay {
+		return e.Action != scenario.Corrupt && e.Action != scenario.Rollback
+	}
 	switch e.Kind {
 	case scenario.KindPilot, scenario.KindSite:
 		return e.Action != scenario.Corrupt
@@ -49,14 +56,7 @@ func (w *world) join(p *pilot) {
 	w.born++
 	p.id, w.living[w.born] = w.born, p
 	w.present += p.Slots
-	w.enrol(p)
-}
-
-func (w *world) enrol(p *pilot) {
-	w.sched.SetPilot(p.id, schedule.Machine{
-		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20}, Reclaimable: p.reclaimable,
-		Site: p.Site, Pieces: true,
-	})
+	w.sched.SetPilot(p.id, p.machine())
 }
 
 func (p *pilot) place() schedule.Place { return schedule.Place{Host: p.Name, Pilot: p.Name} }
@@ -72,12 +72,16 @@ func (w *world) stop(p *pilot, notice bool) corpse {
 	for _, a := range p.attempts {
 		w.interrupt(a, notice && !p.frozen)
 	}
-	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: p.attempts}}
+	for _, a := range p.uploads {
+		w.interrupt(a, false)
+		w.meter.LostOutputs++
+	}
+	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: append(p.attempts, p.uploads...)}}
 	w.living[p.id] = c.pilot
 	if !p.frozen {
 		w.present -= p.Slots
 	}
-	p.id, p.attempts, p.frozen = 0, nil, false
+	p.id, p.attempts, p.uploads, p.frozen = 0, nil, nil, false
 	p.epoch++
 	return c
 }
@@ -93,12 +97,34 @@ func (w *world) interrupt(a *attempt, save bool) {
 	case save:
 		kept = a.done
 	default:
-		kept += math.Floor((a.done-a.from)/w.CheckpointIntervalS) * w.CheckpointIntervalS
+		interval := w.CheckpointIntervalS * a.pace
+		kept += math.Floor((a.done-a.from)/interval) * interval
+	}
+	if w.extended && !j.Saves() && a.done > 0 {
+		j.lost = append(j.lost, a.computedS(a.done))
 	}
 	if kept > a.from {
+		j.savedLag += a.lag * (kept - a.from) / (a.done - a.from)
 		j.saved, j.savedIn = min(kept, a.goal*(1-1e-9)), a.pilot.region.name
 	}
 	w.redone += (a.done - kept) * float64(j.Cores)
+}
+
+// repace shares a pilot's GPUs among the attempts that need them.
+func (w *world) repace(p *pilot) {
+	wanted := 0
+	for _, a := range p.attempts {
+		wanted += a.job.GPUs
+	}
+	for _, a := range slices.Clone(p.attempts) {
+		if a.job.GPUs == 0 || a.state == over {
+			continue
+		}
+		w.become(a, a.state)
+		if a.pace = p.Pace() * min(1, float64(p.GPUs)/float64(wanted)); a.state == computing {
+			w.advance(a)
+		}
+	}
 }
 
 // lose is the leader's learning that a pilot is gone.

@@ -43,6 +43,37 @@ type Result struct {
 	LongestPlanS float64 `json:"longest_plan_s"`
 	// HeapBytes is the most that the heap grew by, the model's state included. It is measured in large runs only.
 	HeapBytes int64 `json:"heap_bytes,omitempty"`
+	// Night is there for an extended scenario, or one of several nights.
+	Night *Night `json:"night,omitempty"`
+}
+
+// Night says where the scored night's time and bytes went. Hours are those that the scenario stands for.
+type Night struct {
+	FinishH float64 `json:"finish_h"`
+	BoundH  float64 `json:"bound_h"`
+	// DeliverS is the time until every output is committed, and at the centre if its job says so.
+	DeliverS         float64 `json:"deliver_s"`
+	DeliverOverBound float64 `json:"deliver_over_bound"`
+	Finish99S        float64 `json:"finish_99_s"`
+	// Of the slot time that was stalled, that which waited for a region's link, and for its caches or the site's link.
+	LinkWaitS float64 `json:"link_wait_slot_s"`
+	ReadWaitS float64 `json:"read_wait_slot_s"`
+	// WorstUser is the highest, among users, of their tasks' total turnaround over that under fluid fair share.
+	WorstUser float64 `json:"worst_user_over_fair"`
+	Meter
+}
+
+// A Meter counts bytes, unless its names say otherwise.
+type Meter struct {
+	FromOrigins float64 `json:"from_origins"`
+	Lent        float64 `json:"between_regions"`
+	Missed      float64 `json:"fetched_for_waiting_jobs"` // of those two; the rest was staged
+	Parts       float64 `json:"steps_outputs_between_regions"`
+	Served      float64 `json:"served"`
+	Uploaded    float64 `json:"outputs_over_links"`
+	UploadWaitS float64 `json:"upload_wait_s"` // from programs' ends until their outputs were stored, in all
+	LostOutputs int     `json:"outputs_lost_with_their_pilots"`
+	Crashes     int     `json:"crashes"`
 }
 
 // Sample is the grid at one moment.
@@ -72,6 +103,24 @@ type tally struct {
 	lastBusy              []float64
 	planning, longestPlan time.Duration
 	peakHeap              int64
+
+	meter             Meter
+	earlierWork       float64 // that of the nights before the scored one
+	nearly, delivered float64 // when 99% of the work was committed, and the last output reached the centre
+}
+
+// beginScoring forgets how slots and links were used in earlier nights.
+func (w *world) beginScoring() {
+	w.seconds, w.presentS, w.redone, w.meter = [over + 1]float64{}, 0, 0, Meter{}
+	for _, r := range w.regions {
+		r.busy, r.joined, r.out.carried = 0, w.now, 0
+	}
+	w.lastBusy = nil
+	for i := range w.Jobs {
+		if j := &w.Jobs[i]; j.Commits() && j.SubmitS < w.ScoredFromS {
+			w.earlierWork += j.Work()
+		}
+	}
 }
 
 func (w *world) account() {
@@ -79,7 +128,7 @@ func (w *world) account() {
 	for s, n := range w.cores {
 		w.seconds[s] += float64(n) * w.step
 	}
-	if w.linkBusy == nil && (w.now >= w.Bounds.FinishS || w.left == 0) {
+	if w.linkBusy == nil && (w.now >= w.ScoredFromS+w.Bounds.FinishS || w.left == 0) {
 		w.linkBusy = map[string]float64{}
 		for _, r := range w.regions {
 			w.linkBusy[r.name] = r.busy / (w.now + w.step - r.joined)
@@ -92,7 +141,7 @@ func (w *world) sample() {
 	if w.Sample == nil {
 		return
 	}
-	s := Sample{TimeS: w.now, Present: w.present, Computing: w.cores[computing], Stalled: w.cores[stalled], JobsLeft: w.left}
+	s := Sample{TimeS: w.now, Present: w.present, Computing: w.cores[computing], Stalled: w.cores[stalled] + w.cores[reading], JobsLeft: w.left}
 	idle := map[*region]int{}
 	for _, p := range w.pilots {
 		if p.id != 0 {
@@ -112,22 +161,27 @@ func (w *world) sample() {
 
 func (w *world) commit(j *job, r *region) {
 	w.committed++
-	w.sched.Uploaded(r.name, w.OutputBytes)
-	w.last = w.now
+	w.sched.Uploaded(r.name, w.Output(j.Job))
+	if w.last = w.now - w.ScoredFromS; j.SubmitS < w.ScoredFromS {
+		return
+	}
 	r.work += j.Work()
-	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*w.Bounds.WorkSlotS {
-		w.most = w.now
+	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*(w.Bounds.WorkSlotS-w.earlierWork) {
+		w.most = w.last
+	}
+	if w.nearly == 0 && w.work >= 0.99*(w.Bounds.WorkSlotS-w.earlierWork) {
+		w.nearly = w.last
 	}
 }
 
 func (w *world) taskEnded(t *task) {
 	t.endedS = w.now
-	if w.Jobs[t.Jobs[0]].Tag != scenario.TagSmall {
+	if w.Jobs[t.Jobs[0]].Tag != scenario.TagSmall || t.SubmitS < w.ScoredFromS {
 		return
 	}
 	var longest float64
 	for _, at := range t.Jobs {
-		longest = max(longest, w.Jobs[at].LengthS(w.sizes))
+		longest = max(longest, w.Jobs[at].LengthS(w.archive))
 	}
 	w.smallExtra = append(w.smallExtra, w.now-t.SubmitS-longest)
 }
@@ -139,12 +193,12 @@ func (w *world) result() *Result {
 		PlannerCPUS: w.planning.Seconds(), LongestPlanS: w.longestPlan.Seconds(), HeapBytes: w.peakHeap,
 	}
 	if !r.Finished {
-		r.FinishS = w.LimitS
+		r.FinishS = w.LimitS - w.ScoredFromS
 	}
 	r.OverBound = r.FinishS / w.Bounds.FinishS
-	r.SlotS.Computing, r.SlotS.Stalled, r.SlotS.Redone = w.seconds[computing]-w.redone, w.seconds[stalled], w.redone
-	r.SlotS.Idle = w.presentS - w.seconds[computing] - w.seconds[stalled]
-	r.StalledShare = w.seconds[stalled] / max(w.seconds[stalled]+w.seconds[computing], 1)
+	r.SlotS.Computing, r.SlotS.Stalled, r.SlotS.Redone = w.seconds[computing]-w.redone, w.seconds[stalled]+w.seconds[reading], w.redone
+	r.SlotS.Idle = w.presentS - w.seconds[computing] - r.SlotS.Stalled
+	r.StalledShare = r.SlotS.Stalled / max(r.SlotS.Stalled+w.seconds[computing], 1)
 	for _, reg := range w.regions {
 		r.InboundShare += reg.fetched / max(w.Bounds.ReadBytes, 1)
 		r.WorstRefetch = max(r.WorstRefetch, reg.fromOrigins/max(reg.distinct, 1))
@@ -157,7 +211,10 @@ func (w *world) result() *Result {
 		}
 		ended[i] = w.tasks[i].endedS
 	}
-	r.LeftOut, r.Turnaround = w.leftOut, w.Turnarounds(ended)
+	r.LeftOut, r.Turnaround = w.leftOut, w.Turnarounds(w.archive, ended)
+	if w.extended || w.ScoredFromS > 0 {
+		r.Night = w.night(r)
+	}
 	r.Turnaround.Tasks, r.Bindings, r.Trims = nil, w.bindings, w.trims
 	r.InboundShare += w.partBytes / max(w.Bounds.ReadBytes, 1)
 	if n := len(w.smallExtra); n > 0 {
@@ -165,4 +222,26 @@ func (w *world) result() *Result {
 		r.SmallExtraS = w.smallExtra[int(math.Ceil(0.99*float64(n)))-1]
 	}
 	return r
+}
+
+func (w *world) night(r *Result) *Night {
+	n := &Night{
+		FinishH: w.Hours(r.FinishS), BoundH: w.Hours(w.Bounds.FinishS), DeliverS: max(r.FinishS, w.delivered-w.ScoredFromS), Finish99S: w.nearly,
+		LinkWaitS: w.seconds[stalled], ReadWaitS: w.seconds[reading], Meter: w.meter,
+	}
+	if w.undelivered > 0 {
+		n.DeliverS = w.LimitS - w.ScoredFromS
+	}
+	n.DeliverOverBound = n.DeliverS / max(w.Bounds.DeliverS, w.Bounds.FinishS)
+	for _, reg := range w.regions {
+		n.Uploaded += reg.out.carried
+	}
+	took, ideal := map[scenario.Label]float64{}, map[scenario.Label]float64{}
+	for _, t := range r.Turnaround.Tasks {
+		took[t.User], ideal[t.User] = took[t.User]+t.TookS, ideal[t.User]+t.IdealS
+	}
+	for user := range took {
+		n.WorstUser = max(n.WorstUser, took[user]/max(ideal[user], w.step))
+	}
+	return n
 }

@@ -10,7 +10,7 @@ import (
 type steps []scenario.Step
 
 func (w *world) stepsOf(j *job) steps {
-	all := j.Steps(w.sizes)
+	all := j.Steps(w.archive)
 	for i := 1; i < len(all); i++ {
 		all[i].ComputeS += all[i-1].ComputeS
 	}
@@ -37,7 +37,7 @@ func (s steps) at(done float64) int {
 	return step
 }
 
-// readSteps is read for a divisible job, each of whose steps needs only its own input.
+// readSteps is readHeld for a divisible job, each of whose steps needs only its own input.
 func (w *world) readSteps(a *attempt, streams bool) float64 {
 	r, current := a.pilot.region, a.steps.at(a.done)
 	for at := current; at < int(a.job.end); at++ {
@@ -47,9 +47,9 @@ func (w *world) readSteps(a *attempt, streams bool) float64 {
 		if streams {
 			parts = w.files[id].parts(step.Offset, step.Length)
 		}
-		if c := r.touch(id); parts&^c.parts != 0 {
+		if c := r.touch(id); parts&^c.held.parts != 0 {
 			if at == current {
-				a.missed += w.ask(r, c, parts)
+				a.missed += w.ask(r, c, portion{parts: parts})
 				c.waiting = append(c.waiting, a)
 			}
 			return a.steps.begin(at)

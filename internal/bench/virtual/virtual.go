@@ -1,8 +1,11 @@
 // Package virtual runs a scenario against the real schedule package in virtual time.
 //
-// Everything else is a model: a region is some caches behind one link, control messages take a fixed
-// time, and of the faults only those of pilots, of links' rates, and caches' stopping and starting have any effect.
+// Everything else is a model: a region is some caches behind one link, and control messages take a fixed time.
 // It ranks policies in seconds and reaches sizes that no replay can; a replay has the last word.
+//
+// In a scenario of the format's first version, only the faults of pilots, of links' rates, and caches' stopping
+// and starting have any effect, and bytes move at once within a region. Its results must not change, since
+// planners are compared by them. An extended one has the rest. What tess itself chooses to do there is in product.go.
 package virtual
 
 import (
@@ -24,6 +27,9 @@ type Options struct {
 	Latency float64
 	// Sample, if set, is called about a hundred times per lower bound.
 	Sample func(Sample)
+	Product
+
+	oracle func(*world) // called at each step, by tests that try to beat the bound
 }
 
 // stepsPerJob sets the clock's step. Events take effect at the end of the step in which they fall.
@@ -37,21 +43,33 @@ type world struct {
 	step        float64
 	lease       float64
 	pieceStartS float64
+	extended    bool
+	// plansPerMatch is above 1 on very large grids. A step there has hundreds of slices of the
+	// scheduler's sweep, and to try every congested pilot again after each would take most of the time.
+	plansPerMatch int
+	blocks        blocks
+	elections     int // under way
+	accounts      map[string]account
 
-	agenda   agenda
-	tasks    []task
-	jobs     []job
-	origins  []origin
-	files    []file
-	regions  []*region
-	byName   map[string]*region
-	caches   map[string]*cache
-	sizes    scenario.Sizes
-	pilots   map[string]*pilot
-	living   map[uint64]*pilot               // by incarnation
-	attempts map[schedule.AttemptID]*attempt // that are not over
-	born     uint64
-	left     int // jobs that have yet to commit or fail
+	agenda      agenda
+	tasks       []task
+	jobs        []job
+	origins     map[string]*origin
+	sites       map[string]*site
+	stores      map[string]*store
+	central     []*store
+	pipes       []*pipe
+	files       []file
+	regions     []*region
+	byName      map[string]*region
+	caches      map[string]*cache
+	archive     *scenario.Archive
+	pilots      map[string]*pilot
+	living      map[uint64]*pilot               // by incarnation
+	attempts    map[schedule.AttemptID]*attempt // that are not over
+	born        uint64
+	left        int // jobs that have yet to commit or fail
+	undelivered int // outputs that are committed, and on their way to the centre
 
 	tally
 }
@@ -62,28 +80,27 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		o.Latency = 0.05
 	}
 	w := &world{Scenario: s, Options: o, lease: s.LeaseS(), step: s.MeanComputeS() / stepsPerJob, living: map[uint64]*pilot{}}
-	w.userWork, w.leftOut, w.sizes = map[string]float64{}, map[string]int{}, s.Sizes()
+	w.userWork, w.leftOut, w.archive = map[string]float64{}, map[string]int{}, s.Archive()
+	w.extended, w.blocks, w.accounts = s.Extended(), o.blocks(), map[string]account{}
 	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
+	if w.plansPerMatch = 1; w.extended {
+		w.plansPerMatch += len(s.Pilots) / 256
+	}
 	w.loadData()
 	w.loadWork()
 
 	before := heapInUse()
-	cfg := schedule.Config{Policy: o.Policy, Weights: o.Weights, Pieces: true, Lease: w.lease, Interval: s.CheckpointIntervalS, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
-	for _, r := range s.Regions {
-		cfg.Links[r.Name] = r.LinkBytesPerS
-	}
-	for _, o := range s.Origins {
-		cfg.Egress[o.Name] = o.EgressBytesPerS
-	}
-	var err error
-	if w.sched, err = schedule.New(cfg, w); err != nil {
+	if err := w.newScheduler(); err != nil {
 		return nil, err
 	}
 	w.warmCaches()
 	for _, m := range s.Timeline() {
 		w.at(m.TimeS, func() { w.move(m) })
 	}
-	for nextSample := 0.0; w.left > 0 && w.now < s.LimitS; w.now += w.step {
+	if s.ScoredFromS > 0 {
+		w.at(s.ScoredFromS, w.beginScoring)
+	}
+	for nextSample := 0.0; w.left+w.undelivered > 0 && w.now < s.LimitS; w.now += w.step {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
@@ -114,15 +131,29 @@ func (w *world) tick() {
 	for len(w.agenda) > 0 && w.agenda[0].at <= w.now {
 		heap.Pop(&w.agenda).(event).do()
 	}
+	if w.oracle != nil {
+		w.oracle(w)
+	}
 	w.flow()
+	if w.elections == 0 {
+		w.decide()
+	}
+	w.account()
+}
 
-	began = time.Now()
+func (w *world) decide() {
+	began := time.Now()
 	var bound []schedule.Binding
 	var orders []schedule.Orders
 	for more := true; more; began = time.Now() {
 		next, moreJobs := w.sched.Match()
-		changes, morePlans := w.sched.Plan()
-		bound, orders, more = append(bound, next...), append(orders, changes...), moreJobs || morePlans
+		morePlans := true
+		for i := 0; i < w.plansPerMatch && morePlans; i++ {
+			var changes []schedule.Orders
+			changes, morePlans = w.sched.Plan()
+			orders = append(orders, changes...)
+		}
+		bound, more = append(bound, next...), moreJobs || morePlans
 		spent := time.Since(began)
 		w.planning, w.longestPlan = w.planning+spent, max(w.longestPlan, spent)
 	}
@@ -136,7 +167,6 @@ func (w *world) tick() {
 	for _, o := range orders {
 		w.after(w.Latency/2, func() { w.obey(o) })
 	}
-	w.account()
 }
 
 type event struct {
@@ -162,6 +192,6 @@ func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
 func (a *agenda) Push(x any)   { *a = append(*a, x.(event)) }
 func (a *agenda) Pop() any {
 	e := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
+	(*a)[len(*a)-1], *a = event{}, (*a)[:len(*a)-1]
 	return e
 }

@@ -8,13 +8,15 @@ import (
 	"example.org/tess/internal/control/schedule"
 )
 
-const tries = 3
-
 type task struct {
 	scenario.Task
 	spec   schedule.Task
 	left   int
 	endedS float64
+	open   bool
+	// Its jobs that ran uncut, and for how long.
+	finished int
+	ranS     float64
 }
 
 type job struct {
@@ -23,6 +25,8 @@ type job struct {
 	units     []*unit
 	home      *region // where its parts are kept
 	stepsDone int     // in parts
+	data      float64 // see dataBytes
+	crashed   [scenario.MostCrashes]bool
 }
 
 // A unit is a whole job, a piece of it, or its merge.
@@ -33,14 +37,22 @@ type unit struct {
 	waiting            bool
 	failed             []schedule.Place
 	saved              float64 // seconds of the job's compute that are behind its checkpoint
+	savedLag           float64 // how much longer than that they took
 	savedIn            string
+	lost               []float64 // how long each interrupted attempt computed, if it cannot save
+	starved            bool
 	earlier, preempted int // attempts
 }
 
 type pilot struct {
 	scenario.Pilot
 	region      *region
+	site        *site
 	reclaimable bool
+	running     bool    // its process, though it may not be heard
+	cuts        int     // silences under way that outlast its lease
+	backlog     float64 // bytes of inputs that it is copying
+	uploads     []*attempt
 	id          uint64 // its incarnation; 0 while it is down
 	frozen      bool   // it computes nothing
 	epoch       int    // counts its stops, so that the end of an older pause does nothing
@@ -61,19 +73,27 @@ type attempt struct {
 	fetching int     // the next input to fetch, if it does not stream
 	wakes    int     // counts timers, so that an older one does nothing
 	missed   float64
+
+	bound, stalledS float64
+	pace            float64 // seconds of compute in a second
+	lag             float64 // how much longer than its compute that has taken
+	movable         bool
+	reads           []read   // that it has yet to finish
+	awaits          *replica // which lacks some of the first
+	flow            *flow    // of the first, or of its output
 }
 
 type state int
 
 const (
 	starting state = iota
-	stalled
+	stalled        // for a link
+	reading        // from a cache
 	computing
 	over
 )
 
 func (w *world) loadWork() {
-	index := w.FileIndex()
 	w.jobs = make([]job, len(w.Jobs))
 	for i, t := range w.Tasks() {
 		first := &w.Jobs[t.Jobs[0]]
@@ -86,16 +106,22 @@ func (w *world) loadWork() {
 			j := &w.jobs[at]
 			*j = job{Job: src, inputs: make([]int32, 0, len(src.Inputs))}
 			for _, name := range src.Inputs {
-				j.inputs = append(j.inputs, int32(index[name]))
+				j.inputs = append(j.inputs, w.archive.Index(name))
 			}
 			spec.Streams, spec.Saving.ByStep = spec.Streams || src.Streams(), spec.Saving.ByStep && !src.Checkpoints
 			spec.Needs.Cores, spec.Needs.Memory = min(spec.Needs.Cores, src.Cores), min(spec.Needs.Memory, src.MemoryMB<<20)
+			if src.GPUs == 0 {
+				spec.Needs.Tags = nil
+			}
 			if src.Tag != scenario.TagParked {
 				w.left++
 			}
 		}
 		w.tasks = append(w.tasks, task{Task: t, spec: spec, left: len(t.Jobs)})
-		w.at(t.SubmitS, func() { w.sched.OpenTask(spec) })
+		w.at(t.SubmitS, func() {
+			w.tasks[i].open = true
+			w.sched.OpenTask(spec)
+		})
 	}
 	sites := map[string]scenario.Site{}
 	for _, s := range w.Sites {
@@ -104,12 +130,8 @@ func (w *world) loadWork() {
 	w.pilots = map[string]*pilot{}
 	for _, p := range w.Pilots {
 		site := sites[p.Site]
-		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], reclaimable: site.Reclaimable()}
+		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], site: w.sites[p.Site], reclaimable: site.Reclaimable()}
 	}
-}
-
-func needs(j *scenario.Job) schedule.Needs {
-	return schedule.Needs{Resources: schedule.Resources{Cores: j.Cores, Memory: j.MemoryMB << 20}}
 }
 
 // unitsOf returns those of a task's job.
@@ -134,13 +156,10 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 	return jobs
 }
 
-// Origin implements schedule.Source.
-func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
-
 // spec is all that the scheduler is told of a unit.
 func (w *world) spec(u *unit) schedule.Job {
 	spec := schedule.Job{
-		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved, Avoid: u.failed,
+		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved + u.savedLag, Avoid: u.failed, Lost: u.lost, Starved: u.starved,
 		Interrupted: u.earlier, Preempted: u.preempted, End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
 	}
 	for i, f := range u.inputs {
@@ -155,8 +174,10 @@ func (w *world) spec(u *unit) schedule.Job {
 	if u.Divisible() && (u.saved > 0 || !u.whole()) {
 		steps := w.stepsOf(u.job)
 		begin := steps.begin(int(u.id.Piece))
-		spec.Next, spec.Done = max(spec.Next, uint32(steps.at(u.saved))), max(u.saved-begin, 0)
-		spec.Share = (steps.begin(int(u.end)) - begin) / max(u.ComputeS, 1e-9)
+		spec.Next, spec.Done = max(spec.Next, uint32(steps.at(u.saved))), max(u.saved+u.savedLag-begin, 0)
+		if spec.Share = (steps.begin(int(u.end)) - begin) / max(u.ComputeS, 1e-9); w.extended { // which would give away its files' costs
+			spec.Share = w.shareOf(u)
+		}
 	}
 	return spec
 }
@@ -164,7 +185,7 @@ func (w *world) spec(u *unit) schedule.Job {
 func (w *world) bind(b schedule.Binding) {
 	j, p := w.cut(b), w.living[b.Pilot]
 	j.waiting = false
-	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now}
+	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now, pace: p.Pace()}
 	if j.Divisible() {
 		a.steps = w.stepsOf(j.job)
 		a.from, a.goal = max(a.from, a.steps.begin(int(b.ID.Piece))), a.steps.begin(int(j.end))
@@ -189,17 +210,46 @@ func (w *world) bind(b schedule.Binding) {
 	if !j.whole() {
 		start += w.pieceStartS + w.gather(j, p.region)
 	}
-	if j.Divisible() {
+	if w.extended {
+		wait, goesOn := w.prepare(a)
+		if start += wait; !goesOn {
+			w.after(start, func() { w.restart(a) })
+			return
+		}
+	}
+	if j.Divisible() || w.extended {
 		w.after(start, func() { w.observe(a) })
 	}
 	w.after(start, func() { w.advance(a) })
 	if j.Checkpoints && !j.Divisible() {
 		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
-			if a.state != over {
+			if a.movable = a.state != over; a.movable && w.extended {
+				w.sched.SetMovable(a.id, a.stalledS)
+			} else if a.movable {
 				w.sched.SetMovable(a.id, 0)
 			}
 		})
 	}
+}
+
+// prepare readies an attempt of an extended scenario, and returns how long that takes. A merge whose parts are lost does not go on.
+func (w *world) prepare(a *attempt) (wait float64, goesOn bool) {
+	j, lost := a.job, false
+	if j.Divisible() {
+		wait, lost = w.recover(a)
+	}
+	if lost && j.merge() {
+		return wait, false
+	} else if lost {
+		j.saved, j.savedLag, j.savedIn = 0, 0, ""
+		a.from = a.steps.begin(int(j.id.Piece))
+		a.done = a.from
+	}
+	if j.GPUs > 0 {
+		w.repace(a.pilot)
+	}
+	a.reads = w.planReads(a)
+	return wait, true
 }
 
 // leaveS is the time that a job takes to save and exit, and again to resume. A notice is meant to allow for it.
@@ -212,34 +262,74 @@ func (w *world) preempt(p *pilot, id schedule.AttemptID) {
 		return
 	}
 	a := p.attempts[at]
-	p.attempts = slices.Delete(p.attempts, at, at+1)
-	w.interrupt(a, true)
-	w.after(w.Latency, func() {
-		w.sched.End(id, nil)
+	w.leave(a, true, func() {
 		a.job.preempted++
 		w.requeue(a.job)
 	})
 }
 
+// leave ends an attempt early, on a pilot that lives on. Once the leader knows, it calls then.
+func (w *world) leave(a *attempt, save bool, then func()) {
+	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(o *attempt) bool { return o == a })
+	w.interrupt(a, save)
+	w.after(w.Latency, func() {
+		w.sched.End(a.id, nil)
+		then()
+	})
+}
+
 // become settles a's time in its old state.
 func (w *world) become(a *attempt, s state) {
-	if a.state == computing {
-		ran := min(w.now-a.since, a.until-a.done)
-		if early := min(ran, w.Bounds.FinishS/2-(w.now-ran)); early > 0 {
+	switch a.state {
+	case computing:
+		ran := min((w.now-a.since)*a.pace, a.until-a.done)
+		if early := min(ran, w.ScoredFromS+w.Bounds.FinishS/2-(w.now-ran)); early > 0 && w.now >= w.ScoredFromS {
 			w.userWork[string(a.job.User)] += early * float64(a.job.Cores)
 		}
-		a.done = min(a.done+w.now-a.since, a.until)
+		a.done, a.lag = a.reached(w.now), a.lag+ran*(1/a.pace-1)
+	case stalled, reading:
+		a.stalledS += w.now - a.since
+	}
+	if s == over {
+		w.dropReads(a)
+	}
+	if s == over && a.state != over {
+		delete(w.attempts, a.id)
+		w.charge(string(a.job.User), (w.now-a.bound)*float64(a.job.Cores))
+		if a.job.GPUs > 0 {
+			w.after(0, func() { w.repace(a.pilot) })
+		}
 	}
 	w.cores[a.state] -= a.job.Cores
 	w.cores[s] += a.job.Cores
 	a.state, a.since = s, w.now
 	a.wakes++
-	if s == over {
-		delete(w.attempts, a.id)
-	}
 }
 
-// advance lets a compute as far as the data in its region allows.
+// reached is how much of its job's compute is behind a.
+func (a *attempt) reached(now float64) float64 {
+	if a.state != computing {
+		return a.done
+	}
+	return min(a.done+now*a.pace-a.since*a.pace, a.until)
+}
+
+// computedS is how long a has taken to get so far, without its waits.
+func (a *attempt) computedS(reached float64) float64 {
+	return reached - a.from + a.lag + (reached-a.done)*(1/a.pace-1)
+}
+
+// nextCrash returns the first crash that lies ahead of a, and the compute at which it comes.
+func (a *attempt) nextCrash() (which int, at float64) {
+	for i, share := range a.job.Crashes {
+		if at := share * a.job.ComputeS; !a.job.crashed[i] && at >= a.from && at < a.goal {
+			return i, at
+		}
+	}
+	return -1, math.Inf(1)
+}
+
+// advance lets a compute as far as its data allows.
 func (w *world) advance(a *attempt) {
 	if a.state == over {
 		return
@@ -249,18 +339,31 @@ func (w *world) advance(a *attempt) {
 		return
 	}
 	w.become(a, computing)
-	if a.done >= a.goal {
+	crash, crashAt := a.nextCrash()
+	switch {
+	case a.done >= crashAt:
+		a.job.crashed[crash] = true
+		w.meter.Crashes++
+		w.leave(a, false, func() { w.fail(a) })
+		return
+	case a.done >= a.goal:
 		w.finish(a)
 		return
+	case w.extended:
+		a.until = min(w.feed(a), a.goal, crashAt)
+	default:
+		a.until = min(w.readHeld(a), a.goal)
 	}
-	a.until = min(w.read(a), a.goal)
 	if a.until <= a.done {
-		a.until = a.done
-		w.become(a, stalled)
+		if a.until = a.done; a.flow != nil {
+			w.become(a, reading)
+		} else {
+			w.become(a, stalled)
+		}
 		return
 	}
 	wakes := a.wakes
-	w.after(a.until-a.done, func() {
+	w.after((a.until-a.done)/a.pace, func() {
 		if a.wakes == wakes {
 			a.since = math.Inf(-1)
 			w.advance(a)
@@ -268,96 +371,62 @@ func (w *world) advance(a *attempt) {
 	})
 }
 
-// read returns how far a can compute. If that is no further, a waits for the first file that it lacks.
-func (w *world) read(a *attempt) float64 {
-	j, r := a.job, a.pilot.region
-	streams := w.tasks[a.id.Task].spec.Streams
-	if j.Tag == scenario.TagFails && streams {
-		return j.ComputeS
-	}
-	if j.Divisible() {
-		return w.readSteps(a, streams)
-	}
-	if !streams {
-		for ; a.fetching < len(j.inputs); a.fetching++ {
-			if c := r.touch(j.inputs[a.fetching]); c.parts != schedule.Whole && w.files[c.file].size > 0 {
-				a.missed += w.ask(r, c, schedule.Whole)
-				c.waiting = append(c.waiting, a)
-				return 0
-			}
-		}
-		return j.ComputeS
-	}
-
-	var total int64
-	for _, f := range j.inputs {
-		_, length := j.Span(w.files[f].size)
-		total += length
-	}
-	stepS, stepBytes := j.ComputeS/scenario.Steps, total/scenario.Steps
-	current := int64(a.done/stepS + 1e-9)
-	for step := current; step < scenario.Steps; step++ {
-		skip, want := step*stepBytes, stepBytes
-		for _, id := range j.inputs {
-			f := &w.files[id]
-			offset, length := j.Span(f.size)
-			if n := min(want, length-skip); n > 0 {
-				parts := f.parts(offset+skip, n)
-				if c := r.touch(id); parts&^c.parts != 0 {
-					if step == current {
-						a.missed += w.ask(r, c, parts)
-						c.waiting = append(c.waiting, a)
-					}
-					return float64(step) * stepS
-				}
-				want -= n
-			}
-			skip = max(0, skip-length)
-		}
-	}
-	return j.ComputeS
-}
-
-// finish sends a's output over the link, and then commits it or counts a try.
+// finish sends a's output over the link, and then reports it.
 func (w *world) finish(a *attempt) {
 	w.become(a, over)
-	j, p := a.job, a.pilot
+	j, p, r := a.job, a.pilot, a.pilot.region
 	p.attempts = slices.DeleteFunc(p.attempts, func(o *attempt) bool { return o == a })
 	w.sched.Release(a.id)
-	r := p.region
-	if !j.whole() && !j.merge() {
+	switch {
+	case !j.whole() && !j.merge():
 		w.storePart(a)
+	case w.extended && j.Commits():
+		p.uploads = append(p.uploads, a)
+		w.upload(a)
+	case w.extended:
+		w.after(w.Latency, func() { w.report(a) })
+	default:
+		r.outbound = max(r.outbound, w.now) + float64(w.OutputBytes)/r.rate
+		w.at(r.outbound+w.Latency, func() { w.report(a) })
+	}
+}
+
+// report commits a finished job, or counts a try.
+func (w *world) report(a *attempt) {
+	if a.job.Tag == scenario.TagFails {
+		w.sched.End(a.id, nil)
+		w.fail(a)
 		return
 	}
-	r.outbound = max(r.outbound, w.now) + float64(w.OutputBytes)/r.rate
-	w.at(r.outbound+w.Latency, func() {
-		if j.Tag == scenario.TagFails {
-			w.sched.End(a.id, nil)
-			if j.failed = append(j.failed, p.place()); len(j.failed) < tries {
-				w.requeue(j)
-				return
-			}
-		} else {
-			w.sched.End(a.id, w.usage(a))
-			w.commit(j.job, r)
-		}
-		w.end(j)
-	})
+	usage, t := w.usage(a), &w.tasks[a.id.Task]
+	w.sched.End(a.id, usage)
+	if a.job.whole() {
+		t.finished, t.ranS = t.finished+1, t.ranS+a.from+a.job.savedLag+usage.Computed
+	}
+	w.commit(a.job.job, a.pilot.region)
+	w.end(a.job)
+}
+
+func (w *world) fail(a *attempt) {
+	if a.job.retries(a.pilot) {
+		w.requeue(a.job)
+	} else {
+		w.end(a.job)
+	}
 }
 
 // usage is what a finished attempt reports.
 func (w *world) usage(a *attempt) *schedule.Usage {
 	j := a.job
-	usage := &schedule.Usage{Computed: a.goal - a.from, Missed: int64(a.missed)}
+	usage := &schedule.Usage{Computed: a.goal - a.from + a.lag, Missed: int64(a.missed)}
 	if j.Divisible() {
 		for _, step := range a.steps[j.id.Piece:j.end] {
 			usage.Read += step.Length
 		}
 		return usage
 	}
-	for _, id := range j.inputs {
-		_, length := j.Span(w.files[id].size)
-		usage.Read += length
+	if usage.Read = int64(w.dataBytes(j.job)); w.extended {
+		usage.Read = int64(float64(usage.Read) * (1 - a.from/max(j.ComputeS, 1e-9)))
 	}
 	return usage
 }
@@ -367,6 +436,7 @@ func (w *world) end(j *unit) {
 	w.left--
 	t := &w.tasks[j.id.Task]
 	if t.left--; t.left == 0 {
+		t.open = false
 		w.sched.CloseTask(j.id.Task)
 		w.taskEnded(t)
 	}

@@ -29,7 +29,7 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief) {
 		if *run.Step == history.NoStep {
 			return nil, job.Brief{}
 		}
-		step := j.Steps(w.sizes)[*run.Step]
+		step := j.Steps(w.archive)[*run.Step]
 		return run, job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Spans: [][2]int64{{step.Offset, step.Length}}}
 	case job.HelloMerge:
 		run.Step = new(j.StepCount())

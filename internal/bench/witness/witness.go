@@ -27,7 +27,7 @@ const shortS = 0.03
 type Witness struct {
 	scenario *scenario.Scenario
 	jobs     map[scenario.Label]*scenario.Job
-	sizes    scenario.Sizes
+	archive  *scenario.Archive
 	log      *history.Writer
 	listener net.Listener
 	running  atomic.Int64
@@ -45,7 +45,7 @@ func Listen(ctx context.Context, socket string, s *scenario.Scenario, log *histo
 		return nil, err
 	}
 	w := &Witness{
-		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, sizes: s.Sizes(), log: log, listener: listener,
+		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, archive: s.Archive(), log: log, listener: listener,
 		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{},
 	}
 	for i := range s.Jobs {
@@ -91,7 +91,7 @@ func (w *Witness) brief(j *scenario.Job) job.Brief {
 		b.CheckpointBytes = max(1, int(w.scenario.CheckpointBytes))
 	}
 	for _, name := range j.Inputs {
-		offset, length := j.Span(w.sizes[name])
+		offset, length := j.Span(w.archive.File(name).Size)
 		b.Spans = append(b.Spans, [2]int64{offset, length})
 	}
 	return b

@@ -1,0 +1,84 @@
+package virtual
+
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule"
+)
+
+func (w *world) newScheduler() (err error) {
+	cfg := schedule.Config{
+		Policy: w.Policy, Weights: w.Weights, Pieces: true, Lease: w.lease, Interval: w.CheckpointIntervalS, HalfLife: w.HalfLifeS(),
+		Links: map[string]float64{}, Egress: map[string]float64{},
+	}
+	for _, r := range w.Regions {
+		cfg.Links[r.Name] = r.LinkBytesPerS
+	}
+	for _, o := range w.Origins {
+		cfg.Egress[o.Name] = o.EgressBytesPerS
+	}
+	w.sched, err = schedule.New(cfg, w)
+	return err
+}
+
+// An account is the core-seconds of a user's ended attempts, fading, which outlasts a leader.
+type account struct{ used, at float64 }
+
+func (w *world) charge(user string, coreS float64) float64 {
+	old := w.accounts[user]
+	w.accounts[user] = account{old.used*math.Exp2((old.at-w.now)/w.HalfLifeS()) + coreS, w.now}
+	return w.accounts[user].used
+}
+
+// loseLeader stops all binding and staging until a new scheduler has been told what the log, the caches and the pilots know.
+func (w *world) loseLeader() {
+	w.elections++
+	w.after(takeover*w.lease, func() {
+		if w.elections--; w.elections == 0 {
+			w.lead()
+		}
+	})
+}
+
+func (w *world) lead() {
+	_ = w.newScheduler() // the first one had the same settings
+	w.sched.Advance(w.now)
+	recalled := map[string]bool{}
+	for i := range w.tasks {
+		if t := &w.tasks[i]; t.open {
+			w.sched.OpenTask(t.spec)
+			w.sched.RecallRuns(t.spec.ID, t.finished, t.ranS)
+			if user := t.spec.User; !recalled[user] {
+				recalled[user] = true
+				w.sched.Recall(user, w.charge(user, 0))
+			}
+		}
+	}
+	for _, r := range w.regions {
+		r.staging = nil
+		clear(r.ranks)
+		for _, c := range r.up {
+			w.sched.AddCache(c.name, r.name)
+			w.sched.SetTraffic(c.name, c.traffic())
+			var all []*replica
+			c.each(func(held *replica) { all = append(all, held) })
+			for _, held := range all {
+				held.rerank(schedule.Ordinary)
+				w.tellWarmth(held)
+			}
+		}
+	}
+	for _, listed := range w.Pilots {
+		p := w.pilots[listed.Name]
+		if p.id == 0 {
+			continue
+		}
+		w.sched.SetPilot(p.id, p.machine())
+		for _, a := range p.attempts {
+			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, w.spec(a.job), w.now-a.bound)
+			if a.movable {
+				w.sched.SetMovable(a.id, a.stalledS)
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package virtual
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/content"
+)
+
+// This file has what tess does with the things that a scenario describes, outside the scheduler: what it
+// tells the scheduler, what pilots fetch and where they upload. The other files have what no product could change.
+// Nothing here may tell the scheduler what a real grid could not know: a job's length, crashes, output or tag,
+// a file's cost, a machine's speed, or anything of a task that has yet to be submitted.
+
+// Product has the switches that ask what a feature would be worth before it is built. The zero value is today's tess.
+type Product struct {
+	// BlockBytes is the unit in which columns are fetched and served, in place of content.BlockSize.
+	BlockBytes int64
+	// NearStores commits an output on its region's stores, if two sites there have one, and delivers it afterwards.
+	// It is off because tess uploads only to central stores. journal/heavy-night.md has what it gains.
+	NearStores bool
+}
+
+func (p Product) blocks() blocks { return blocks(cmp.Or(p.BlockBytes, content.BlockSize)) }
+
+// The grid's timers, in leases.
+const (
+	cacheSilence  = 2  // until a cache counts as lost
+	regionSilence = 5  // until pilots do, if none of their region's relays is heard
+	readPatience  = 10 // until a job whose read gets nothing gives up its slot, at least
+	savePatience  = 5  // until a job gives up progress that it cannot reach, at least
+	// takeover is from the loss of the leader until its successor binds. It is that of a very large grid, whose running jobs take long to read.
+	takeover = 1
+)
+
+// congestedBytes is the backlog of inputs from which a pilot says that its network is full.
+const congestedBytes = 100 << 20
+
+// needs knows no GPUs: a user can only require a machine that has some, which its jobs then share.
+func needs(j *scenario.Job) schedule.Needs {
+	return schedule.Needs{Resources: schedule.Resources{Cores: j.Cores, Memory: j.MemoryMB << 20}, Tags: gpuTag(j.GPUs)}
+}
+
+func gpuTag(gpus int) []string {
+	if gpus == 0 {
+		return nil
+	}
+	return []string{scenario.GPUTag}
+}
+
+func (p *pilot) machine() schedule.Machine {
+	return schedule.Machine{
+		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20},
+		Reclaimable: p.reclaimable, Site: p.Site, Pieces: true, Tags: gpuTag(p.GPUs),
+	}
+}
+
+// Origin implements schedule.Source.
+func (w *world) Origin(file uint64) string {
+	if o := w.files[file].origin; len(o.holders) == 1 {
+		return o.name
+	}
+	return ""
+}
+
+// tellWarmth reports only the 64ths that are whole, so the scheduler cannot see columns in a cache.
+func (w *world) tellWarmth(c *replica) { w.sched.SetWarmth(c.cache.name, uint64(c.file), c.held.parts) }
+
+// ordered is what a cache fetches for an order: every column.
+func ordered(st schedule.Stage) portion { return portion{parts: st.Parts} }
+
+// planReads lists what a's pilot asks of the caches. It copies each input whole before the program that is given
+// it starts, the next while a step runs. For a job that streams it fetches only the blocks that are read, when they are.
+func (w *world) planReads(a *attempt) (reads []read) {
+	j := a.job
+	if w.tasks[a.id.Task].spec.Streams {
+		return w.programReads(a)
+	}
+	for i, id := range j.inputs {
+		r := read{file: id, portion: portion{parts: schedule.Whole}, bytes: float64(w.files[id].size), copies: true}
+		if j.Divisible() {
+			if a.steps.begin((i+1)*j.Slices) <= a.from || i*j.Slices >= int(j.end) {
+				continue
+			}
+			r.needed = a.steps.begin(i * j.Slices)
+		}
+		if len(reads) > 0 {
+			r.from = reads[len(reads)-1].needed
+		}
+		reads = append(reads, r)
+	}
+	return reads
+}
+
+// keepers returns the two stores for an output, or fewer while fewer are up, and whether they are central.
+// They are, whatever stores its region has.
+func (w *world) keepers(a *attempt) (stores []*store, central bool) {
+	up := func(all []*store) []*store {
+		return slices.DeleteFunc(slices.Clone(all), func(s *store) bool { return !s.reachable() })
+	}
+	if near := up(a.pilot.region.stores); w.NearStores && len(near) > 1 {
+		if other := slices.IndexFunc(near, func(s *store) bool { return s.site != near[0].site }); other > 0 {
+			return []*store{near[0], near[other]}, false
+		}
+	}
+	stores = content.Rendezvous(a.id.Task<<32|uint64(a.id.Job), up(w.central), func(s *store) (string, int64) { return s.name, 1 })
+	return stores[:min(len(stores), 2)], true
+}
+
+const tries = 3
+
+// retries counts a failure of u's program, and reports whether it may run again.
+func (u *unit) retries(on *pilot) bool {
+	u.failed = append(u.failed, on.place())
+	return len(u.failed) < tries
+}
