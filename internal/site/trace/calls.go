@@ -1,0 +1,114 @@
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
+)
+
+// A call is some system calls that are treated alike.
+type call struct {
+	names []string
+	when  []seccomp.Test
+	scope scope // which must be asked for
+	// enter, if set, runs before the call, and reports whether its result matters.
+	enter func(*tracer, *thread) bool
+	// leave, if set, gets the result, which is negative for an error.
+	leave func(*tracer, *thread, int64)
+}
+
+// scope is which calls are stopped at, beyond those that always are.
+type scope struct {
+	names   bool // lookups that open nothing: ROOT makes 17,000 as it starts
+	objects bool // those that make System V objects
+	closes  bool // a network's file system may tell of a failed write only then
+}
+
+func (s scope) covers(o scope) bool {
+	return (s.names || !o.names) && (s.objects || !o.objects) && (s.closes || !o.closes)
+}
+
+//nolint:gochecknoglobals // they are built once
+var (
+	calls = sync.OnceValue(func() (all []call) {
+		for _, some := range [][]call{fileCalls(), signalCalls(), objectCalls(), debuggerCalls()} {
+			all = append(all, some...)
+		}
+		return all
+	})
+	filters sync.Map // by scope
+)
+
+// filter stops at the scope's calls, and tells the tracer the index of each.
+func (s scope) filter() *unix.SockFprog {
+	if built, ok := filters.Load(s); ok {
+		return built.(*unix.SockFprog)
+	}
+	var rules []seccomp.Rule
+	for i, c := range calls() {
+		for _, name := range c.names {
+			if s.covers(c.scope) {
+				rules = append(rules, seccomp.Rule{Call: name, When: c.when, Action: unix.SECCOMP_RET_TRACE | uint32(i)})
+			}
+		}
+	}
+	built := seccomp.Build(rules)
+	filters.Store(s, built)
+	return built
+}
+
+// callInfo is the kernel's struct ptrace_syscall_info, which is the same on every architecture.
+type callInfo struct {
+	op     uint8
+	_      [3]uint8
+	arch   uint32
+	_      [2]uint64
+	result int64 // before the call, its number
+	args   [6]uint64
+	index  uint32
+	_      uint32
+}
+
+func infoOf(th *thread) (info callInfo, err error) {
+	err = fetch(unix.PTRACE_GET_SYSCALL_INFO, th.id, unsafe.Sizeof(info), &info)
+	return info, err
+}
+
+// called deals with a thread that is about to make a call, and reports whether it may.
+func (t *tracer) called(th *thread) bool {
+	th.call, th.name = nil, ""
+	info, err := infoOf(th)
+	if errors.Is(err, unix.EIO) {
+		t.refusal = fmt.Errorf("PTRACE_GET_SYSCALL_INFO, which came with Linux 5.3: %w", err)
+		t.abandon()
+	}
+	if err != nil || int(info.index) >= len(calls()) {
+		return true
+	}
+	c := &calls()[info.index]
+	if th.args, th.narrow = info.args, seccomp.Narrow(info.arch); th.narrow {
+		for i := range th.args {
+			th.args[i] = uint64(uint32(th.args[i]))
+		}
+	}
+	if (c.enter == nil || c.enter(t, th)) && c.leave != nil {
+		th.call = c
+	}
+	return !t.waits(th)
+}
+
+func (t *tracer) returned(th *thread) {
+	c := th.call
+	th.call = nil
+	if info, err := infoOf(th); err == nil && c != nil && info.op == unix.PTRACE_SYSCALL_INFO_EXIT {
+		c.leave(t, th, info.result)
+	}
+}
+
+// int returns an argument that is a C int.
+func (th *thread) int(arg int) int { return int(int32(th.args[arg])) }

@@ -1,0 +1,145 @@
+package trace
+
+import (
+	"runtime"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
+)
+
+// Go's own ForkExec cannot hold a child back until it is traced, nor give it a filter. So the child is a plain copy of
+// this process that runs no more of Go than a loop over a list of system calls.
+
+// A step is one call of the child's.
+type step struct {
+	call     uintptr
+	args     [4]uintptr
+	optional bool
+	tracing  bool // its failure is not the program's
+}
+
+// A script is all that the child does.
+type script struct {
+	steps []step
+	held  []any // what the steps point to
+}
+
+func (s *script) add(call uintptr, args ...uintptr) *step {
+	next := step{call: call}
+	copy(next.args[:], args)
+	s.steps = append(s.steps, next)
+	return &s.steps[len(s.steps)-1]
+}
+
+// address keeps *p on the heap, where it does not move, for as long as the script lasts.
+func address[T any](s *script, p *T) uintptr {
+	s.held = append(s.held, p)
+	return uintptr(unsafe.Pointer(p))
+}
+
+// mishap is how the child tells of a step that has failed. It lies in memory that both share.
+type mishap struct {
+	step  int
+	errno syscall.Errno
+}
+
+var sharedMishap = sync.OnceValues(func() (*mishap, error) { //nolint:gochecknoglobals // a process runs one program at a time
+	page, err := unix.Mmap(-1, 0, int(unsafe.Sizeof(mishap{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil, err
+	}
+	return (*mishap)(unsafe.Pointer(&page[0])), nil
+})
+
+const (
+	signalSetSize = 8
+	lastSignal    = 64
+)
+
+// script starts p once the socket theirs is at its end, under the filter if there is one.
+func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, error) {
+	path, err := syscall.BytePtrFromString(p.Path)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := syscall.BytePtrFromString(p.Dir)
+	if err != nil {
+		return nil, err
+	}
+	args, err := syscall.SlicePtrFromStrings(p.Args)
+	if err != nil {
+		return nil, err
+	}
+	env, err := syscall.SlicePtrFromStrings(p.Env)
+	if err != nil {
+		return nil, err
+	}
+	s := &script{steps: make([]step, 0, 2*lastSignal)}
+	zeros := address(s, new([4]uint64)) // a default action, or no signals
+	s.add(unix.SYS_CLOSE, uintptr(ours))
+	s.add(unix.SYS_SETPGID)
+	s.add(unix.SYS_DUP3, uintptr(p.Stdout), 1)
+	s.add(unix.SYS_DUP3, uintptr(p.Stderr), 2)
+	if p.Account != 0 {
+		s.add(unix.SYS_SETGROUPS)
+		s.add(unix.SYS_SETGID, uintptr(p.Account))
+		s.add(unix.SYS_SETUID, uintptr(p.Account))
+	}
+	s.add(unix.SYS_CHDIR, address(s, dir))
+	for resource, limit := range p.Limits {
+		s.add(unix.SYS_PRLIMIT64, 0, uintptr(resource), address(s, &limit)).optional = true
+	}
+	for signal := uintptr(1); signal <= lastSignal; signal++ {
+		s.add(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize).optional = true
+	}
+	s.add(unix.SYS_READ, uintptr(theirs), address(s, new(byte)), 1)
+	if filter != nil {
+		s.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(s, filter)).tracing = true
+	}
+	s.add(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalSetSize)
+	s.add(unix.SYS_EXECVE, address(s, path), address(s, &args[0]), address(s, &env[0]))
+	return s, nil
+}
+
+// spawn starts a child that follows the script. The caller must be locked to its thread.
+func (s *script) spawn(failed *mishap) (int, error) {
+	*failed = mishap{}
+	var all, before unix.Sigset_t
+	all.Val[0] = ^uint64(0)
+	// No handler of Go's must run in the child.
+	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err != nil {
+		return 0, err
+	}
+	pid, errno := fork(s.steps, failed)
+	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // it has just worked
+	runtime.KeepAlive(s)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(pid), nil
+}
+
+// fork returns only in the parent. The child has one thread, so it must not allocate, grow its stack or yield.
+//
+//go:nosplit
+//go:norace
+//go:noinline
+func fork(steps []step, failed *mishap) (uintptr, syscall.Errno) {
+	if pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, uintptr(unix.SIGCHLD), 0, 0, 0, 0, 0); pid != 0 || errno != 0 {
+		return pid, errno
+	}
+	for i := range steps {
+		s := &steps[i]
+		if _, _, errno := syscall.RawSyscall6(s.call, s.args[0], s.args[1], s.args[2], s.args[3], 0, 0); errno != 0 && !s.optional {
+			failed.step, failed.errno = i, errno
+			break
+		}
+	}
+	for {
+		_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 127, 0, 0, 0, 0, 0)
+	}
+}

@@ -1,0 +1,427 @@
+// Package trace runs a program, and sees what happens to it: who signals its processes, which errors its files give,
+// and on request which names it looks up. It needs no privilege.
+//
+// Programs exit 0 after a signal or a failed write, and the kernel tells of either to nobody but the program and its tracer.
+// So every thread is traced with ptrace, and a seccomp filter stops it only at the calls that matter.
+// Whatever is seen is told before the thread goes on, so nothing that it writes afterwards can be taken for sound.
+// journal/tracing.md compares the other ways.
+package trace
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Program is what to start, in a process group of its own. It has the caller's standard input.
+type Program struct {
+	Path, Dir      string
+	Args, Env      []string
+	Stdout, Stderr int
+	// Account, if not zero, is its user and group.
+	Account int
+	// Limits are set as far as they can be, each for the resource that is its key.
+	Limits map[int]unix.Rlimit
+}
+
+// Options say what to look for.
+type Options struct {
+	// Tell hears of each kind of event once, with its details in words. It is called from Start or Wait.
+	Tell func(Event, string)
+	// Ledger, if set, gets a record of every name that the program looks up. That slows each lookup by some 20 µs.
+	Ledger io.Writer
+	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
+	Shared bool
+	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
+	Disk int64
+}
+
+// An Event is something that the program's exit code may not show.
+type Event byte
+
+const (
+	// Signalled is a signal from outside. Unless Struck is told too, it was kept from the program.
+	Signalled Event = iota
+	// Struck is a signal from outside that could not be kept from the program, such as SIGKILL.
+	Struck
+	// DiskFailed says that a call has found the disk full or failing on which the program started.
+	DiskFailed
+	// FileFailed is such an error from any other file, which might give it on every machine.
+	FileFailed
+	// Unseen says that the program reads and writes in a way whose errors cannot be seen, such as io_uring.
+	Unseen
+	// Untraceable says that the program traces processes itself, which cannot work. It has been killed.
+	Untraceable
+	// Lent says that the program has crashed, and has had a debugger look at it. It runs on, but is no longer seen in full.
+	Lent
+	// Events is how many kinds there are.
+	Events
+)
+
+// ErrRefused says that the machine does not let a program be traced. None of it has run.
+var ErrRefused = errors.New("tracing is refused")
+
+// A Run is a program and all that it starts. A process can have only one at a time, and no other children.
+type Run struct {
+	// Pid is that of the first process.
+	Pid int
+	// Ended is closed when that has ended.
+	Ended chan struct{}
+	// Continued hears when a stopped process may have been continued, and Reaped when any has ended.
+	Continued, Reaped chan struct{}
+
+	script *script
+	failed *mishap
+	before time.Duration // the CPU time of earlier runs
+	tracer *tracer       // nil if it is not traced
+
+	mu     sync.Mutex
+	ending Ending
+	over   bool
+}
+
+// Ending says how a run ended.
+type Ending struct {
+	Status unix.WaitStatus // of the first process
+	// Err is set if the program could not be started.
+	Err error
+	CPU time.Duration
+	// PeakMemory is the most that one process has held, or zero if that is less than the caller's.
+	PeakMemory int64
+}
+
+// Start starts p, traced unless opts is nil, and returns when it runs or has failed to. The caller
+// must be locked to its thread, which must have no_new_privs, and call Wait from it.
+func Start(p Program, opts *Options) (*Run, error) {
+	failed, err := sharedMishap()
+	if err != nil {
+		return nil, err
+	}
+	r := &Run{Ended: make(chan struct{}), Continued: make(chan struct{}, 1), Reaped: make(chan struct{}, 1), failed: failed, before: childrensCPU()}
+	var filter *unix.SockFprog
+	if opts != nil {
+		r.tracer = newTracer(*opts, p.Dir)
+		filter = r.tracer.scope.filter()
+	}
+	// The child waits for the end of what it can read, and its exec closes its own side.
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	ours, theirs := pair[0], pair[1]
+	defer unix.Close(ours)
+	if r.script, err = p.script(ours, theirs, filter); err == nil {
+		r.Pid, err = r.script.spawn(failed)
+	}
+	if _ = unix.Close(theirs); err != nil {
+		return nil, err
+	}
+	if opts != nil {
+		if err := r.tracer.begin(r.Pid); err != nil {
+			_ = unix.Kill(r.Pid, unix.SIGKILL)
+			_, _ = unix.Wait4(r.Pid, nil, 0, nil)
+			return nil, fmt.Errorf("%w: ptrace: %w", ErrRefused, err)
+		}
+	}
+	_ = unix.Shutdown(ours, unix.SHUT_WR) // cannot fail
+	if opts != nil {
+		r.serveUntil(func() bool { return r.tracer.started || r.over })
+		return r, nil
+	}
+	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+		_, err = unix.Read(ours, make([]byte, 1))
+	}
+	return r, nil
+}
+
+func childrensCPU() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_CHILDREN, &usage) // cannot fail
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// A change is what wait4 has said of a thread.
+type change struct {
+	thread int
+	status unix.WaitStatus
+}
+
+// Wait serves the program until all its processes are gone. The caller must end those that outlive the first.
+func (r *Run) Wait() {
+	r.serveUntil(func() bool { return false })
+	if r.tracer != nil {
+		r.tracer.objects.remove()
+	}
+}
+
+func (r *Run) serveUntil(done func() bool) {
+	for changes := []change(nil); !done(); {
+		if changes = r.changes(changes[:0]); len(changes) == 0 {
+			return
+		}
+		for _, c := range changes {
+			switch {
+			case c.status.Continued():
+				nudge(r.Continued)
+			case c.status.Stopped():
+				r.tracer.stopped(c.thread, c.status)
+			default:
+				r.gone(c)
+			}
+		}
+	}
+}
+
+// changes waits for the next, and returns none if no process is left. wait4 favours some threads, so among many it takes all that are waiting.
+func (r *Run) changes(found []change) []change {
+	for flags := unix.WALL | unix.WCONTINUED; ; flags |= unix.WNOHANG {
+		var status unix.WaitStatus
+		var usage unix.Rusage
+		thread, err := unix.Wait4(-1, &status, flags, &usage)
+		for errors.Is(err, unix.EINTR) {
+			thread, err = unix.Wait4(-1, &status, flags, &usage)
+		}
+		if thread <= 0 {
+			return found
+		}
+		if status.Exited() || status.Signaled() {
+			r.mu.Lock()
+			r.ending.PeakMemory = max(r.ending.PeakMemory, usage.Maxrss<<10)
+			r.mu.Unlock()
+		}
+		if found = append(found, change{thread, status}); r.tracer == nil || len(r.tracer.threads) < 3 {
+			return found
+		}
+	}
+}
+
+func (r *Run) gone(c change) {
+	nudge(r.Reaped)
+	if r.tracer != nil {
+		r.tracer.gone(c.thread, c.status)
+	}
+	if c.thread != r.Pid || r.over {
+		return
+	}
+	r.Doom()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ending.Status, r.over = c.status, true
+	if errno := r.failed.errno; errno != 0 && r.script.steps[r.failed.step].tracing {
+		r.ending.Err = fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
+	} else if r.tracer != nil && r.tracer.refusal != nil {
+		r.ending.Err = fmt.Errorf("%w: %w", ErrRefused, r.tracer.refusal)
+	} else if errno != 0 {
+		r.ending.Err = errno
+	}
+	close(r.Ended)
+}
+
+func nudge(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// Lasts reports whether any process is left.
+func (r *Run) Lasts() bool {
+	var info unix.Siginfo
+	return unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT|unix.WALL, nil) == nil
+}
+
+// Ending returns what is known so far.
+func (r *Run) Ending() Ending {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	end := r.ending
+	end.CPU = childrensCPU() - r.before
+	// A child's peak starts at its parent's, so only a higher one is its own.
+	var own unix.Rusage
+	if unix.Getrusage(unix.RUSAGE_SELF, &own) != nil || end.PeakMemory <= own.Maxrss<<10 {
+		end.PeakMemory = 0
+	}
+	return end
+}
+
+// Signal sends the first process a signal, and reports whether it was there to get it. A traced one gets it once,
+// though the kernel may merge it with one from outside.
+func (r *Run) Signal(signal syscall.Signal) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var info unix.Siginfo
+	if r.over || unix.Waitid(unix.P_PID, r.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil) != nil || hasEnded(&info) {
+		return false
+	}
+	if r.tracer != nil {
+		r.tracer.owed.Or(uint64(bit(signal)))
+	}
+	return unix.Kill(r.Pid, signal) == nil
+}
+
+// hasEnded reads waitid's answer, which tells a tracer of stops too.
+func hasEnded(info *unix.Siginfo) bool {
+	const exited, dumped = 1, 3 // CLD_EXITED, CLD_KILLED and CLD_DUMPED
+	return info.Code >= exited && info.Code <= dumped
+}
+
+// Doom says that the caller is about to kill the program's processes, so that nothing more counts against it.
+func (r *Run) Doom() {
+	if r.tracer != nil {
+		r.tracer.doomed.Store(true)
+	}
+}
+
+// A tracer follows the threads of one run. It belongs to the thread that calls Wait, but for its atomic fields.
+type tracer struct {
+	Options
+	dir     string
+	scope   scope
+	first   int
+	started bool // that has called exec
+	threads map[int]*thread
+	told    [Events]bool
+	refusal error
+	doomed  atomic.Bool
+	ledger  *ledger
+	objects objects
+	signals
+	debugging
+}
+
+type thread struct {
+	id      int
+	process *process // nil unless the thread is the first of its process
+	call    *call    // whose result is awaited
+	args    [6]uint64
+	narrow  bool   // that call is a 32-bit program's
+	name    string // what it names, if that had to be read beforehand
+}
+
+func newTracer(opts Options, dir string) *tracer {
+	t := &tracer{Options: opts, dir: dir, threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
+	t.scope = scope{names: opts.Ledger != nil, objects: opts.Shared, closes: !isLocal(dir)}
+	if opts.Ledger != nil {
+		t.ledger = &ledger{w: opts.Ledger, written: map[string]bool{}}
+	}
+	return t
+}
+
+func (t *tracer) begin(pid int) error {
+	t.first = pid
+	t.meet(pid)
+	return seize(pid)
+}
+
+func seize(thread int) error {
+	return ptrace(unix.PTRACE_SEIZE, thread, 0, unix.PTRACE_O_TRACESECCOMP|unix.PTRACE_O_TRACESYSGOOD|unix.PTRACE_O_EXITKILL|
+		unix.PTRACE_O_TRACEFORK|unix.PTRACE_O_TRACEVFORK|unix.PTRACE_O_TRACECLONE|unix.PTRACE_O_TRACEEXEC)
+}
+
+// ptrace never blocks for long. A request fails if its thread has been killed meanwhile, which wait4 will say.
+func ptrace(request, thread int, addr, data uintptr) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(thread), addr, data, 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+// fetch is ptrace for a request that fills *into.
+func fetch[T any](request, thread int, addr uintptr, into *T) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(thread), addr, uintptr(unsafe.Pointer(into)), 0, 0); errno != 0 {
+		return errno
+	}
+	return nil
+}
+
+func (t *tracer) tell(e Event, format string, args ...any) {
+	if !t.told[e] && !t.doomed.Load() {
+		t.told[e] = true
+		t.Tell(e, fmt.Sprintf(format, args...))
+	}
+}
+
+func (t *tracer) meet(id int) *thread {
+	th := t.threads[id]
+	if th == nil {
+		th = &thread{id: id}
+		t.threads[id] = th
+		if !errors.Is(unix.Tgkill(id, id, 0), unix.ESRCH) {
+			th.process = t.newProcess(id)
+		}
+	}
+	return th
+}
+
+// stopped deals with a thread that waits for its tracer, and lets it go on.
+func (t *tracer) stopped(id int, status unix.WaitStatus) {
+	const atResult = unix.SIGTRAP | 0x80
+	th, signal := t.meet(id), status.StopSignal()
+	request, pass := unix.PTRACE_CONT, syscall.Signal(0)
+	switch event := int(status >> 16); {
+	case signal == atResult:
+		t.returned(th)
+	case event == unix.PTRACE_EVENT_SECCOMP:
+		if !t.called(th) {
+			return
+		}
+	case event == unix.PTRACE_EVENT_FORK || event == unix.PTRACE_EVENT_VFORK:
+		t.forked(th)
+	case event == unix.PTRACE_EVENT_EXEC:
+		t.replaced(th)
+	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
+		request = unix.PTRACE_LISTEN // it stays stopped until SIGCONT
+	case event == 0 && t.admits(th, signal):
+		pass = signal
+	}
+	if t.lend(th, pass) {
+		return
+	}
+	if th.call != nil {
+		request = unix.PTRACE_SYSCALL
+	}
+	_ = ptrace(request, id, 0, uintptr(pass))
+}
+
+// forked meets a new process before its parent can signal it, which may be before its own first stop.
+func (t *tracer) forked(parent *thread) {
+	var child uint64
+	if fetch(unix.PTRACE_GETEVENTMSG, parent.id, 0, &child) == nil {
+		t.meet(int(child))
+	}
+}
+
+// replaced follows an exec, in which any thread may have become its process's first.
+func (t *tracer) replaced(th *thread) {
+	var former uint64
+	caller := th
+	if fetch(unix.PTRACE_GETEVENTMSG, th.id, 0, &former) == nil && int(former) != th.id && t.threads[int(former)] != nil {
+		caller = t.threads[int(former)]
+		delete(t.threads, caller.id)
+	}
+	t.record(found, caller.name)
+	th.call, t.started = nil, true
+}
+
+func (t *tracer) gone(id int, status unix.WaitStatus) {
+	if th := t.threads[id]; th != nil && th.process != nil && status.Signaled() && status.Signal() == unix.SIGKILL {
+		t.killed(th.process)
+	}
+	delete(t.threads, id)
+	delete(t.sending, id)
+	delete(t.crashed, id)
+	t.release(id)
+}
+
+// abandon kills a program that cannot be traced.
+func (t *tracer) abandon() {
+	t.doomed.Store(true)
+	_ = unix.Kill(t.first, unix.SIGKILL) // the caller ends the rest
+}
