@@ -1,0 +1,54 @@
+package fence
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+)
+
+// Barred lists what programs must not connect to. Port 0 stands for every port but that of DNS, which some clouds serve at the same address.
+type Barred []netip.AddrPort
+
+const dnsPort = 53
+
+// Metadata lists the addresses at which clouds give a machine its credentials.
+func Metadata() (b Barred) {
+	for _, address := range []string{
+		"169.254.169.254",    // AWS, Google, Azure, OpenStack, Oracle and most others
+		"fd00:ec2::254",      // AWS
+		"169.254.170.2",      // AWS's containers
+		"169.254.170.23",     // AWS's Kubernetes
+		"fd00:ec2::23",       // likewise
+		"fd20:ce::254",       // Google
+		"168.63.129.16",      // Azure's WireServer
+		"fe80::a9fe:a9fe",    // OpenStack
+		"fd00:c1::a9fe:a9fe", // Oracle
+		"100.100.100.200",    // Alibaba
+	} {
+		b = append(b, netip.AddrPortFrom(netip.MustParseAddr(address), 0))
+	}
+	return b
+}
+
+// Parse reads ADDRESS or ADDRESS:PORT.
+func Parse(text string) (netip.AddrPort, error) {
+	if address, err := netip.ParseAddr(text); err == nil {
+		return netip.AddrPortFrom(address, 0), nil
+	}
+	parsed, err := netip.ParseAddrPort(text)
+	if err != nil {
+		return parsed, fmt.Errorf("%q is not an IP address, with or without a port, such as 192.0.2.1 or [2001:db8::1]:80", text)
+	}
+	return parsed, nil
+}
+
+// Has reports whether a connection to that address would reach something barred.
+func (b Barred) Has(to netip.AddrPort) bool {
+	plain := func(a netip.Addr) netip.Addr { return a.Unmap().WithZone("") }
+	address := plain(to.Addr())
+	return slices.ContainsFunc(b, func(barred netip.AddrPort) bool {
+		at := plain(barred.Addr())
+		return (address == at || address.IsUnspecified() && at.IsLoopback()) && // the kernel takes no address for the machine's own
+			(to.Port() == barred.Port() || barred.Port() == 0 && to.Port() != dnsPort)
+	})
+}
