@@ -7,9 +7,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestADiskIsWatchedMoreCloselyAsItFills(t *testing.T) {
@@ -29,7 +26,7 @@ func failReads(t *testing.T, a *Attempt) (mend func()) {
 }
 
 func TestNothingIsKeptOfARunDuringWhichReadsFailed(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, untraced)
 	m.runDisturbed(shell(pause), Options{}, func(a *Attempt) {
 		defer failReads(t, a)()
 		for end := time.Now().Add(time.Minute); m.runner.disk.found.Load() == 0 && time.Now().Before(end); {
@@ -37,11 +34,4 @@ func TestNothingIsKeptOfARunDuringWhichReadsFailed(t *testing.T) {
 		}
 	}).ends(machineAtFault, "failing")
 	m.run(shell("echo fine")).gives(map[string]string{"stdout": "fine\n"})
-}
-
-func TestReadsThatFailOnlyBetweenTwoProbesSpoilARun(t *testing.T) {
-	m := newMachine(t)
-	m.runner.disk.nextProbe = time.Now().Add(time.Hour)
-	o := m.runDisturbed(shell(pause), Options{}, func(a *Attempt) { failReads(t, a)() })
-	bugtest.Shows(t, o.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED, "only the program hears of them", o.Report)
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // CVMFSRoot is where jobs find repositories.
@@ -66,20 +67,15 @@ func (s *setup) unpackImage(ctx context.Context, t sandbox.Tenant, it *local.Ite
 	defer box.Discard()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	diskFull := s.runner.disk.watch(ctx, box.Sandbox)
+	disk := s.runner.disk.watch(ctx, box)
 	if strings.HasSuffix(name, ".tar") {
 		err = box.Untar(file, "tree")
 	} else {
 		err = s.image.UnpackSIF(ctx, box)
-		time.Sleep(sandbox.SignalSkew) // its probation: every later job would get what it has left
+		time.Sleep(skewOf(box)) // its probation: every later job would get what it has left
 	}
-	switch s.runner.disk.look(box.Sandbox, true); {
-	case diskFull():
-		return errDiskFull
-	case box.Signalled():
-		return errSignalled
-	}
-	if err := cmp.Or(check(), err); err != nil {
+	disk.lookAgain(err != nil)
+	if err := cmp.Or(disk.failure(), signalled(box, trace.Signalled), check(), err); err != nil {
 		return err
 	}
 	it.Path = filepath.Join(dir, "image")

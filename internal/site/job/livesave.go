@@ -110,7 +110,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		return false, statErr
 	}
 	l.a.startProbation()
-	if err := cmp.Or(err, l.record.check()); err != nil {
+	if err := cmp.Or(err, l.record.check(false)); err != nil {
 		return false, err
 	}
 	state.Shape, l.doubted = outputs.ShapeOf(info), nil

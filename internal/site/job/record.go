@@ -11,55 +11,81 @@ import (
 
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // Programs exit 0 after a signal, a failed write, a read that timed out or a damaged library. So a run is trusted only
 // if nothing was recorded against it from its start until its work is taken, be that an output, a save or a step.
 
-var errSignalled = errors.New("the job's processes got a signal from outside")
+var (
+	errSignalled = errors.New("the job's processes got a signal from outside")
+	errDiskFull  = fault.Host("the machine's disk is full or failing, or was during the run")
+	errBadFile   = errors.New("a read or write failed through no fault of the program's")
+)
+
+// signalled returns an error if the sandbox has had that kind of signal.
+func signalled(box *workdir.Box, kind trace.Event) error {
+	if name, has := box.Seen()[kind]; has {
+		return fmt.Errorf("%w (%s)", errSignalled, name)
+	}
+	return nil
+}
+
+// fileFault returns the error of the machine's that the sandbox's program has met, if it has.
+func fileFault(box *workdir.Box) error {
+	seen := box.SeenOfProgram()
+	if details, has := seen[trace.DiskFailed]; has {
+		return fmt.Errorf("%w: %s", errDiskFull, details)
+	}
+	if details, has := seen[trace.FileFailed]; has {
+		return fmt.Errorf("%w: %s", errBadFile, details)
+	}
+	return nil
+}
 
 // folderLook is how often a run learns that a folder has been replaced under it, so that it need not go on for nothing.
 const folderLook = 10 * time.Second
 
 // record is what may speak against one run. Nothing in it is ever cleared.
 type record struct {
-	a        *Attempt
-	diskFull func() bool
-	checked  *time.Time // when its work was last taken, or it began
+	a       *Attempt
+	disk    *diskRecord
+	checked *time.Time // when its work was last taken, or it began
 }
 
 // startRecord begins the record of a run, which lasts until ctx ends.
 func (a *Attempt) startRecord(ctx context.Context) record {
-	return record{a, a.runner.disk.watch(ctx, a.box.Sandbox), new(time.Now())}
+	return record{a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
 }
 
 // spoilt returns why the run cannot be trusted, as far as that is known at little cost.
 func (r record) spoilt() error {
-	if err := cmp.Or(r.a.inputs.Failure(), r.a.box.Outdated(folderLook)); err != nil || !r.diskFull() {
+	if err := cmp.Or(r.a.inputs.Failure(), r.a.box.Outdated(folderLook)); err != nil {
 		return err
 	}
-	r.a.nextDiskCheck = time.Time{}
-	return cmp.Or(r.a.checkDisk(), errDiskFull)
-}
-
-// check must pass before any of the run's work is taken.
-// After a signal not even a save is: a second may have cut it short, and the kernel merges signals, so they cannot be counted.
-func (r record) check() error {
-	r.a.runner.disk.look(r.a.box.Sandbox, true)
-	work := time.Since(*r.checked)
-	*r.checked = time.Now()
-	if err := cmp.Or(r.a.setup.held.Check(work), local.Intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt()); err != nil {
-		return err
-	}
-	if r.a.box.Signalled() {
-		return errSignalled
+	if err := r.disk.failure(); err != nil {
+		r.a.nextDiskCheck = time.Time{}
+		return cmp.Or(r.a.checkDisk(), err)
 	}
 	return nil
 }
 
-// A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too,
-// and its software, and the inputs that stay, have been read again. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
+// check must pass before any of the run's work is taken. failed says that the program has.
+//
+// A signal that was kept from the program spoils no save. One that has reached it does: a second may have cut the save short,
+// and the kernel merges signals, so they cannot be counted.
+func (r record) check(failed bool) error {
+	r.disk.lookAgain(failed)
+	work := time.Since(*r.checked)
+	*r.checked = time.Now()
+	return cmp.Or(r.a.setup.held.Check(work), local.Intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(),
+		signalled(r.a.box, trace.Struck), debugged(r.a.box, failed))
+}
+
+// A probation lasts until a run's software, and the inputs that stay, have been read again. For one that was not traced, it also lasts until a
+// signal which ended it would have reached its supervisor too. Later runs go on meanwhile, but nothing that holds its work leaves the machine.
 type probation struct {
 	over chan struct{}
 	long bool // it may be, since there are files to read
@@ -73,16 +99,25 @@ func (a *Attempt) startProbation() {
 		unread = a.inputs.Unread()
 	}
 	long := a.b.GetImage() != nil || a.b.GetSoftware() != nil || len(unread) > 0
-	earlier, signalled, p := a.probation, a.box.Signalled, &probation{over: make(chan struct{}), long: long}
+	earlier, box, p := a.probation, a.box, &probation{over: make(chan struct{}), long: long}
 	a.probation = p
 	reread := slices.Concat(unread, a.setup.held).RereadLater()
-	time.AfterFunc(sandbox.SignalSkew, func() {
-		if signalled() {
-			p.err = errSignalled
+	skew := skewOf(box)
+	time.AfterFunc(skew, func() {
+		if skew > 0 {
+			p.err = signalled(box, trace.Struck)
 		}
 		p.err = cmp.Or(p.err, reread(), earlier.wait(context.Background()))
 		close(p.over)
 	})
+}
+
+// skewOf returns how long after a program's end its sandbox may yet learn of a signal that has reached it.
+func skewOf(box *workdir.Box) time.Duration {
+	if box.Traces() {
+		return 0
+	}
+	return sandbox.SignalSkew
 }
 
 // wait returns why the work must not be kept, if it must not. ctx ends only a long wait. There need be no probation.
@@ -114,5 +149,3 @@ func (a *Attempt) blameSignal(err error) error {
 	}
 	return err
 }
-
-var errDiskFull = fmt.Errorf("the machine's disk is full or failing, or was during the run: %w", syscall.ENOSPC)

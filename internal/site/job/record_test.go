@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/job/workdir"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // runDisturbed runs b, and at the program's first cue calls disturb and then lets the program out of its pause.
@@ -59,10 +60,15 @@ func supervisorOf(t testing.TB, box *workdir.Box) int {
 	return -1 << 30
 }
 
+// untraced is a machine that forbids tracing, where only the supervisor's own signals and a poll of the disk tell what a program has met.
+func untraced(box *sandbox.Config, _ *Config) { box.NoTracing = true }
+
+func struck() sandbox.Seen { return sandbox.Seen{trace.Signalled: "SIGTERM", trace.Struck: "SIGTERM"} }
+
 func TestNothingIsKeptOfARunWhoseSandboxWasSignalled(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGUSR1} {
 		t.Run(signal.String(), func(t *testing.T) {
-			m := newMachine(t)
+			m := newMachine(t, untraced)
 			for _, b := range []*api.Binding{shell(pause), shell(pause + "exit 1"), staying(m, pause+"echo >out"), saving(pause+"echo >out", 600)} {
 				o := m.runDisturbed(b, Options{}, func(a *Attempt) { _ = syscall.Kill(supervisorOf(t, a.box), signal) })
 				o.ends(machineAtFault, errSignalled.Error())
@@ -76,7 +82,7 @@ func TestNothingIsKeptOfARunWhoseSandboxWasSignalled(t *testing.T) {
 }
 
 func TestASignalThatReachesTheSupervisorAfterTheRunSpoilsIt(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, untraced)
 	var supervisor int
 	var released time.Time
 	var late time.Duration
@@ -90,12 +96,16 @@ func TestASignalThatReachesTheSupervisorAfterTheRunSpoilsIt(t *testing.T) {
 }
 
 func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, untraced)
 	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
-	a.saver, a.box = newSaver(t.Context(), a, abort), &workdir.Box{Signalled: func() bool { return true }}
+	a.saver = newSaver(t.Context(), a, abort)
+	must(t, a.prepare(ctx))
+	defer a.Close()
+	sound := *a.box
+	a.box.Seen = func() sandbox.Seen { return struck() }
 	a.startProbation()
-	a.box.Signalled = func() bool { return false }
+	a.box = &sound
 	a.startProbation()
 	a.save()
 	a.saver.Flush(t.Context())
@@ -120,7 +130,7 @@ func TestWhenEveryProcessIsSignalledNoSaveStands(t *testing.T) {
 		"a child it reaps": {save + `(` + pauseAlone + `); ` + signalled + `while :; do :; done`, syscall.SIGTERM, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			m, given := newMachine(t), make(chan struct{})
+			m, given := newMachine(t, untraced), make(chan struct{})
 			notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
 			o := m.runDisturbed(saving(c.script, 600), Options{Notice: notice}, func(a *Attempt) {
 				_ = syscall.Kill(supervisorOf(t, a.box), c.signal)
@@ -141,7 +151,7 @@ func TestWhenEveryProcessIsSignalledNoSaveStands(t *testing.T) {
 }
 
 func TestALiveSaveThatFollowsASignalIsNotKept(t *testing.T) {
-	m, given := newMachine(t), make(chan struct{})
+	m, given := newMachine(t, untraced), make(chan struct{})
 	notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
 	b := savingLive(`trap 'echo >new; echo cue >&2' USR1; while :; do sleep 0.01; done`)
 	m.runDisturbed(b, Options{Notice: notice}, func(a *Attempt) {

@@ -12,7 +12,7 @@ import (
 )
 
 // runUnstopped repeats a run for as long as the grid spoils it in a way that must not count against the job: by a stop of ours,
-// or by holding up reads of ever more inputs. Each stop needs a new save, and the inputs are so many, so there is an end to that.
+// by tracing a program that has a debugger, or by holding up reads of ever more inputs. The second happens once, each stop needs a new save, and the inputs are so many, so there is an end to that.
 func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, error)) ([]outputs.File, error) {
 	for {
 		a.markRestartPoint()
@@ -20,7 +20,9 @@ func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]outputs.File, 
 		reach := max(a.meter.Abandoned.Reach(), 1)
 		files, err := run()
 		gaveUp := errors.Is(err, stream.ErrGaveUp)
-		if !errors.Is(err, pace.ErrStopped) && (!gaveUp || !a.stopped && a.meter.Abandoned.Reach() <= reach) {
+		if errors.Is(err, errDebugger) {
+			a.runner.debuggers.add(a.b.GetId().GetTask())
+		} else if !errors.Is(err, pace.ErrStopped) && (!gaveUp || !a.stopped && a.meter.Abandoned.Reach() <= reach) {
 			return files, err
 		}
 		if a.opts.Notice.given() {

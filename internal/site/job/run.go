@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -80,8 +82,11 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
-	if a.box.Signalled() {
-		return ending{}, errSignalled
+	if err := signalled(a.box, trace.Signalled); err != nil {
+		return ending{}, err
+	}
+	if !a.resident.Up() {
+		a.runner.debuggers.prepare(a.box, a.b, a.stderr)
 	}
 	record := a.startRecord(ctx)
 	w, err := a.newWatch(saveAfter, record)
@@ -124,16 +129,19 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
-	switch err := cmp.Or(err, record.check()); {
+	claimsSave := saveAfter > 0 && end.ExitCode == exitSaved
+	switch err := cmp.Or(err, record.check(end.code() != 0 && !claimsSave)); {
+	case result.OutOfMemory && (err == nil || errors.Is(err, errSignalled)): // the kernel kills the supervisor too
+		return end, fault.New(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
 	case err != nil:
 		return end, err
-	case result.OutOfMemory:
-		return end, fault.New(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
+	case !claimsSave && a.box.Signalled():
+		return end, signalled(a.box, trace.Signalled)
 	case result.Breach != "":
 		return end, fault.Blame("the program %s", result.Breach)
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
-	case end.killedFromOutside() && a.opts.Notice.comesSoon():
+	case !a.box.Traces() && end.killedFromOutside() && a.opts.Notice.comesSoon():
 		return end, fault.Reclaimed()
 	}
 	return end, nil

@@ -64,16 +64,17 @@ type Config struct {
 
 // Runner starts attempts. It is safe for concurrent use.
 type Runner struct {
-	late     pace.Lateness
-	disk     diskWatch
-	silences silences
-	cfg      Config
-	streams  stream.Server
-	store    *local.Store
-	counter  entries.Counter
-	sizers   plan.Sizers
-	boxes    *workdir.Boxes
-	parking  stayup.Parking
+	late      pace.Lateness
+	disk      diskWatch
+	debuggers debuggers
+	silences  silences
+	cfg       Config
+	streams   stream.Server
+	store     *local.Store
+	counter   entries.Counter
+	sizers    plan.Sizers
+	boxes     *workdir.Boxes
+	parking   stayup.Parking
 }
 
 // NewRunner prepares cfg.Dir.

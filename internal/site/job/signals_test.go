@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/site/job/pace"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // pauseAlone is pause, with no second process.
@@ -20,7 +21,7 @@ func minutesNotice() (Notice, chan struct{}) {
 }
 
 func TestASaveThatMetTwoSIGTERMsIsNotKept(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, untraced)
 	notice, given := minutesNotice()
 	b := saving(`trap 'echo half >ckpt/n; `+pauseAlone+`exit 85' TERM; while :; do :; done`, 8)
 	m.runDisturbed(b, Options{Notice: notice}, func(a *Attempt) {
@@ -33,7 +34,7 @@ func TestASaveThatMetTwoSIGTERMsIsNotKept(t *testing.T) {
 }
 
 func TestALiveSaveIsNotKeptIfASignalComesJustAfterIt(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, untraced)
 	a := m.runner.NewAttempt(savingLive("true"), Options{})
 	defer a.Close()
 	ctx, abort := context.WithCancelCause(t.Context())
@@ -45,7 +46,12 @@ func TestALiveSaveIsNotKeptIfASignalComesJustAfterIt(t *testing.T) {
 	must(t, err)
 	defer live.close()
 	var asked atomic.Int32
-	a.box.Signalled = func() bool { return asked.Add(1) > 1 } // the check as the save is taken finds none
+	a.box.Seen = func() sandbox.Seen {
+		if asked.Add(1) == 1 { // the check as the save is taken finds none
+			return nil
+		}
+		return struck()
+	}
 	must(t, os.WriteFile(a.box.Work()+"/ckpt/n", []byte("1"), 0o644))
 	for taken := false; !taken && err == nil; time.Sleep(pace.ShortestNap) { // another test's fork may hold the file open
 		if taken, err = live.take(ctx, time.Second); taken {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // onSmallDisk runs the test again in a process whose TMPDIR is a file system of 16 MiB, and reports whether this is that process.
@@ -40,14 +41,14 @@ func TestADiskThatFillsWhileThePilotDoesNotLookSpoilsARun(t *testing.T) {
 	if !onSmallDisk(t) {
 		return
 	}
-	m, ballast := newMachine(t), filepath.Join(t.TempDir(), "ballast")
+	m, ballast := newMachine(t, untraced), filepath.Join(t.TempDir(), "ballast")
 	m.runner.disk.nextLook = time.Now().Add(time.Hour)
 	m.runDisturbed(shell(pause), Options{}, func(a *Attempt) {
-		filled := a.box.WatchDisk()
+		seen := a.box.Watch()
 		f, err := os.Create(ballast)
 		must(t, err)
 		must(t, syscall.Fallocate(int(f.Fd()), 0, 0, a.box.DiskRoom()+512<<10))
-		for end := time.Now().Add(time.Minute); !filled() && time.Now().Before(end); {
+		for end := time.Now().Add(time.Minute); !seen().Has(trace.DiskFailed) && time.Now().Before(end); {
 			time.Sleep(diskLook)
 		}
 		must(t, cmp.Or(f.Close(), os.Remove(ballast)))
@@ -59,15 +60,15 @@ func TestADiskThatTheLastWriteFillsSpoilsARun(t *testing.T) {
 	if !onSmallDisk(t) {
 		return
 	}
-	boxes := newMachine(t).runner.cfg.Sandboxes
+	boxes := newMachine(t, untraced).runner.cfg.Sandboxes
 	box, err := boxes.Acquire(sandbox.Tenant{User: "ada"})
 	must(t, err)
 	defer boxes.Release(box)
 	for range 5 { // a regular look may come in time for one
-		filled := box.WatchDisk()
+		seen := box.Watch()
 		_, err := box.Run(t.Context(), sandbox.Command{Args: []string{"/bin/sh", "-c", "exec /usr/bin/head -c 20000000 /dev/zero >out"}, Stdout: io.Discard, Stderr: io.Discard})
 		must(t, cmp.Or(err, box.Clear()))
-		if !filled() {
+		if !seen().Has(trace.DiskFailed) {
 			t.Error("the sandbox has not seen the disk full")
 		}
 	}

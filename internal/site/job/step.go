@@ -92,7 +92,7 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		case end.cutShort == 0 && end.ExitCode != exitSaved:
 			a.progress.Position = end.Position
 			return end.failure()
-		case a.opts.Notice.given(): // it may have had no time to get anywhere
+		case a.opts.Notice.given() || a.box.Signalled(): // it may have had no time to get anywhere
 		case series.Missed(pace.Miss{
 			Ran: a.progress.Ran - a.restartPoint.ran, AfterSignal: end.AfterSignal, HasState: len(a.progress.State) > 0,
 			CutShort: end.cutShort != 0, Claimed: end.ExitCode == exitSaved, Clean: end.ExitCode == 0,

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/pace"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -21,6 +23,7 @@ type watch struct {
 	pace     *pace.Run
 	live     *liveSaves     // nil unless it saves without exiting
 	signal   syscall.Signal // by which it is asked to save
+	fatal    trace.Event    // the kind of signal from outside that ends the run; any other is its notice
 	steering chan sandbox.Steer
 	done     chan struct{} // closed when the run has ended
 
@@ -29,12 +32,13 @@ type watch struct {
 }
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
-	w = &watch{a: a, record: record, signal: syscall.SIGTERM, steering: make(chan sandbox.Steer), done: make(chan struct{})}
+	w = &watch{a: a, record: record, signal: syscall.SIGTERM, fatal: trace.Signalled, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = a.pace.Start(interval, a.progress.Position, a.meter.Stalled(), w.facts())
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
 	}
 	if interval > 0 {
+		w.fatal = trace.Struck
 		if w.live, err = a.openLiveSaves(record); w.live != nil {
 			w.signal = w.live.signal
 		}
@@ -46,7 +50,7 @@ func (w *watch) facts() pace.Facts {
 	a := w.a
 	notice := a.opts.Notice.given()
 	return pace.Facts{
-		Now: time.Now(), Stored: a.saver.Stored(), Due: a.saver.Due(), Notice: notice, Move: notice && a.opts.Notice.moves(),
+		Now: time.Now(), Stored: a.saver.Stored(), Due: a.saver.Due(), Notice: notice || w.fatal == trace.Struck && a.box.Signalled(), Move: notice && a.opts.Notice.moves(),
 		Listens: func() bool { return a.box.Listens(w.signal) },
 	}
 }
@@ -66,8 +70,8 @@ func (w *watch) loop(ctx context.Context) error {
 		if err := w.record.spoilt(); err != nil && (!w.a.inputs.Scouting() || w.a.opts.Notice.given()) {
 			return err
 		}
-		if w.a.box.Signalled() {
-			return errSignalled
+		if err := signalled(w.a.box, w.fatal); err != nil {
+			return err
 		}
 		if err := w.steer(ctx); err != nil {
 			return err
@@ -131,7 +135,7 @@ func (w *watch) steer(ctx context.Context) (err error) {
 		}
 	}
 	if errors.Is(err, pace.ErrGivenUp) {
-		return fault.Reclaimed()
+		return cmp.Or(signalled(w.a.box, trace.Signalled), error(fault.Reclaimed()))
 	}
 	return err
 }

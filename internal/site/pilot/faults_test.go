@@ -67,14 +67,16 @@ func TestRegionThatIsCutOffKeepsItsWork(t *testing.T) {
 	t.Parallel()
 	g := startGrid(t, 2)
 	mark := "807.00" + strconv.Itoa(os.Getpid())
-	task := g.Run("submit", "--count", "8", "--", "sh", "-c", "sleep "+mark+"; echo {job}")
+	task := g.Run("submit", "--count", "8", "--", "sh", "-c", "trap : WINCH; sleep "+mark+" & wait; echo {job}")
 	g.Eventually("all jobs run", func() bool { return len(sleepers(mark)) == 8 })
 	g.Kill("r0-relay-0")
 	g.Kill("r0-relay-1")
 	// The outage lasts a lease and a half, and the jobs end a third of the way through it.
 	time.Sleep(3 * time.Second)
 	for _, id := range sleepers(mark) {
-		must(t, syscall.Kill(id, syscall.SIGKILL))
+		shell, err := syscall.Getpgid(id)
+		must(t, err)
+		must(t, syscall.Kill(shell, syscall.SIGWINCH)) // most other signals would spoil the run
 	}
 	time.Sleep(6 * time.Second)
 	must(t, g.Start("r0-relay-1"))

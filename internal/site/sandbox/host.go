@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/site/fence"
 )
 
 // Config describes what jobs on this machine may see.
@@ -40,6 +41,10 @@ type Config struct {
 	MaxIdle int
 	// NoNamespaces behaves as if the machine forbade namespaces.
 	NoNamespaces bool
+	// NoTracing behaves as if the machine forbade ptrace.
+	NoTracing bool
+	// Barred is what isolated programs cannot connect to.
+	Barred fence.Barred
 }
 
 // Host hands out sandboxes. It is safe for concurrent use.
@@ -53,6 +58,7 @@ type Host struct {
 	maxIdle   int
 	dated     bool // see DatesEveryWrite
 	isolation error
+	guards    guards
 	cgroups   string // the parent of the sandboxes' control groups, if they have any
 	watching  error  // why they have none
 
@@ -104,10 +110,11 @@ func New(cfg Config) (*Host, error) {
 	}
 	if cfg.NoNamespaces {
 		h.isolation = errors.New("namespaces are turned off")
-		return h, nil
-	}
-	if err = h.CheckMounts(nil); err == nil {
+	} else if err = h.CheckMounts(nil); err == nil {
 		err = h.probe()
+	}
+	if err == nil {
+		err = h.tryGuards(cfg)
 	}
 	if err != nil {
 		h.Close()

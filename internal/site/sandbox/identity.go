@@ -40,6 +40,14 @@ func currentIdentity() (identity, error) {
 	return identity{Stuck: settings.Uid == 0}, nil
 }
 
+// account is whom an isolated program must become, or zero if its supervisor is that already.
+func (id identity) account() int {
+	if id.Demote {
+		return nobody
+	}
+	return 0
+}
+
 // rootSecrets lists what a program must not see if it keeps uid 0.
 func (id identity) rootSecrets() []string {
 	if !id.Stuck {
@@ -113,7 +121,7 @@ func (id identity) namespaces() *syscall.SysProcAttr {
 	}
 	attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: nobody, HostID: os.Geteuid(), Size: 1}}
 	attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: nobody, HostID: os.Getegid(), Size: 1}}
-	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_SYS_PTRACE}
 	return attr
 }
 

@@ -182,7 +182,7 @@ func TestWhatAKilledSandboxLeftIsEnded(t *testing.T) {
 
 func TestAStrayWithNoEnvironmentIsEnded(t *testing.T) {
 	dir := t.TempDir()
-	h := newHost(t, Config{Dir: dir, NoNamespaces: true})
+	h := newHost(t, Config{Dir: dir, NoNamespaces: true, NoTracing: true}) // a traced one dies with its supervisor
 	var running sync.WaitGroup
 	var boxes []*Sandbox
 	mark := func(i int) string { return fmt.Sprintf("70%d.%d", 4+i, os.Getpid()) }

@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/fence"
 )
 
 // setup is the first message to a supervisor, which answers with built.
@@ -40,7 +42,11 @@ type launch struct {
 	Args, Env []string
 	Memory    int64
 	Threads   int
+	Disk      int64
 	KillTicks int
+	Barred    fence.Barred // the same for every run
+	Traced    bool
+	Ledger    string // the file to keep it in, if one is wanted
 }
 
 // link carries length-prefixed messages and open files between a pilot and a supervisor. JSON would change paths that are not UTF-8.

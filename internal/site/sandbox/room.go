@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
 )
 
 // roomLook is how often a supervisor looks at the disk while its program runs. The pilot
@@ -28,41 +30,31 @@ func roomAt(dir string) int64 {
 	return math.MaxInt64
 }
 
-// watchRoom is the supervisor's part. Until stop is called, it raises an alarm each time that the disk under dir fills.
-// stop takes a last look, since the program's last write may have filled it.
+// watchRoom is the supervisor's part, for a program whose calls it does not see. Until stop is called, it raises an alarm
+// if the disk under dir fills. stop takes a last look, since the program's last write may have filled it.
 func watchRoom(dir string) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
+	full := func() bool {
+		room := roomAt(dir)
+		if room == 0 {
+			raise(trace.DiskFailed, "no space was left")
+		}
+		return room == 0
+	}
 	go func() {
-		for wasFull := false; ; {
+		for {
 			select {
 			case <-time.After(roomLook):
+				if full() {
+					return
+				}
 			case <-ctx.Done():
 				return
 			}
-			full := roomAt(dir) == 0
-			if full && !wasFull {
-				raise(diskAlarm)
-			}
-			wasFull = full
 		}
 	}()
 	return func() {
 		cancel()
-		if roomAt(dir) == 0 {
-			raise(diskAlarm)
-		}
+		full()
 	}
-}
-
-// WatchDisk returns a function that reports whether, from now on, the supervisor has seen the disk fill while a program ran.
-func (c *Sandbox) WatchDisk() (filled func() bool) {
-	before := c.alarms.fillings()
-	return func() bool { return c.alarms.fillings() > before }
-}
-
-func (a *alarms) fillings() int {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.drain()
-	return a.filled
 }

@@ -24,6 +24,8 @@ type Command struct {
 	// Disk is what it may write, which the caller must see to.
 	Disk int64
 
+	// Untraced runs it as on a machine that forbids tracing, so that it can use a debugger.
+	Untraced bool
 	// Contained says that Args start a container runtime, which starts the program in another root.
 	Contained bool
 	// Until, if set, is when all its processes are stopped, as by SIGSTOP.
@@ -63,7 +65,11 @@ func (c *Sandbox) Temp() string { return c.Inside(c.dir + "/tmp") }
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
 	c.contained.Store(cmd.Contained)
-	defer c.alarms.noteRun()
+	traced := c.Traces() && !cmd.Untraced
+	c.alarms.noteStart(traced)
+	defer c.alarms.noteEnd()
+	var ledger string
+	cmd.Env, ledger = withLedger(cmd.Env, c.Temp(), traced)
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Temp()}, cmd.Env...)
 	if !c.isolated {
 		cmd.Env = append(cmd.Env, markName+c.dir+"/")
@@ -83,7 +89,11 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	}
 	c.outlets.Store(&outlets)
 	if err == nil {
-		err = c.link.send(order{Run: &launch{cmd.Args, cmd.Env, cmd.Memory, cmd.Threads, c.killTicks}, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
+		run := &launch{
+			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
+			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger,
+		}
+		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
 	}
 	closeAll(writing)
 	var result Result

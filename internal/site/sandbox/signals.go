@@ -1,101 +1,41 @@
 package sandbox
 
 import (
-	"bytes"
-	"errors"
-	"fmt"
 	"os"
 	"os/signal"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
 )
 
 // SignalSkew is how far apart two processes may get a signal that a batch system sends to them all.
-// A supervisor outlives its last program by as much.
+// A supervisor outlives its last untraced program by as much.
 const SignalSkew = 250 * time.Millisecond
 
-// alarmFD is the pipe to which a supervisor writes a byte for each alarm.
-const alarmFD = supervisorFD + 1
-
-const (
-	signalAlarm byte = iota // it has had one of outsideSignals
-	diskAlarm               // the disk has filled
-)
-
-// raise fails only once the pilot is gone.
-func raise(alarm byte) { _, _ = unix.Write(alarmFD, []byte{alarm}) }
-
-// outsideSignals are those with which batch systems and people end or warn processes. The pilot sends none
-// of them to a supervisor, so one that gets there has probably reached its programs too.
-func outsideSignals() []syscall.Signal {
-	return []syscall.Signal{unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT, unix.SIGUSR1, unix.SIGUSR2, unix.SIGXCPU}
-}
-
-// raiseAlarms is the supervisor's part. It catches the signals: programs would inherit one that is ignored.
+// raiseAlarms has the supervisor tell of its own signals. The pilot sends it none, so one that gets there has probably reached its programs too.
 func raiseAlarms() {
-	caught := make(chan os.Signal, 2*len(outsideSignals()))
-	for _, s := range outsideSignals() {
+	caught := make(chan os.Signal, 2*len(trace.Outside()))
+	for _, s := range trace.Outside() {
 		signal.Notify(caught, s)
 	}
 	go func() {
-		for range caught {
-			raise(signalAlarm)
+		for s := range caught {
+			raise(trace.Signalled, unix.SignalName(s.(syscall.Signal)))
 		}
 	}()
 }
 
-// alarms is the pilot's end of that pipe. It is safe for concurrent use.
-type alarms struct {
-	mu      sync.Mutex
-	open    bool
-	fd, pid int
-	count   int // of signals; two that come close together may count as one
-	filled  int
-	lastRun time.Time
-}
-
-// newAlarmPipe returns the pilot's end, which never blocks, and the supervisor's.
-func newAlarmPipe() (int, *os.File, error) {
-	var fds [2]int
-	if err := unix.Pipe2(fds[:], unix.O_CLOEXEC|unix.O_NONBLOCK); err != nil {
-		return 0, nil, err
-	}
-	return fds[0], os.NewFile(uintptr(fds[1]), "alarms"), nil
-}
-
-// drain needs a.mu. A supervisor that has died was signalled too.
-func (a *alarms) drain() {
-	var buf [64]byte
-	for a.open {
-		n, err := unix.Read(a.fd, buf[:])
-		if n == 0 {
-			a.count++
-		}
-		a.count += bytes.Count(buf[:max(n, 0)], []byte{signalAlarm})
-		a.filled += bytes.Count(buf[:max(n, 0)], []byte{diskAlarm})
-		if n <= 0 && !errors.Is(err, unix.EINTR) {
-			return
-		}
-	}
-}
-
-// pending reports whether a signal waits for a supervisor that has not had a core since. It needs a.mu.
-func (a *alarms) pending() bool {
-	if !a.open {
-		return false
-	}
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", a.pid)) // drain tells of its death
-	for _, s := range outsideSignals() {
-		if inMask(string(status), "ShdPnd", s) {
-			return true
-		}
-	}
-	return false
+// ignoreChildren takes away Go's handler of SIGCHLD, which would run at each stop of a traced thread. Package signal would leave it,
+// or else ignore the signal in the way that has the kernel reap the children.
+func ignoreChildren() {
+	var byDefault [4]uint64
+	_, _, _ = unix.RawSyscall6(unix.SYS_RT_SIGACTION, uintptr(unix.SIGCHLD), uintptr(unsafe.Pointer(&byDefault)), 0, 8, 0, 0) // cannot fail
 }
 
 // inMask reports whether a field of a process's status has the signal.
@@ -104,42 +44,4 @@ func inMask(status, field string, signal syscall.Signal) bool {
 	digits, _, _ := strings.Cut(rest, "\n")
 	mask, _ := strconv.ParseUint(digits, 16, 64)
 	return mask>>(signal-1)&1 == 1
-}
-
-func (a *alarms) noteRun() {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.lastRun = time.Now()
-}
-
-// close takes the last count, once no signal that reached a program can still be on its way.
-func (a *alarms) close() {
-	time.Sleep(time.Until(a.lastRun.Add(SignalSkew)))
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.open {
-		if a.pending() {
-			a.count++
-		}
-		a.drain()
-		a.open = false
-		_ = unix.Close(a.fd)
-	}
-}
-
-// WatchSignals returns a function that reports whether, from now on, the sandbox has had a signal from outside, as when
-// a batch system signals every process of the pilot's. It may be called at any time, even after Release.
-func (c *Sandbox) WatchSignals() (signalled func() bool) {
-	a := &c.alarms
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.drain()
-	before := a.count
-	return func() bool {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		pending := a.pending()
-		a.drain()
-		return pending || a.count > before
-	}
 }

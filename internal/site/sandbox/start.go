@@ -11,39 +11,60 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
 )
 
-// start starts the ordered program in a process group of its own. It is in the
-// supervisor's session, so it cannot use the pilot's terminal.
-func (k *supervisor) start(d delivery) (int, error) {
+// start starts the ordered program in a process group of its own. It is in the supervisor's session,
+// so it cannot use the pilot's terminal. done must be called when it has ended.
+func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
 	if len(d.fds) != 2 { // the kernel drops those that it has no room for
-		return 0, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
+		return nil, nil, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
 	}
 	if len(d.Run.Args) == 0 {
-		return 0, errors.New("the command is empty")
+		return nil, nil, errors.New("the command is empty")
 	}
-	env, searchPath := lastWins(d.Run.Env)
-	name := d.Run.Args[0]
-	program, err := findProgram(name, searchPath, d.Dir)
-	if err != nil {
-		return 0, err
+	p := trace.Program{Args: d.Run.Args, Dir: d.Dir, Stdout: d.fds[0], Stderr: d.fds[1], Limits: map[int]unix.Rlimit{unix.RLIMIT_NOFILE: k.files}}
+	var searchPath string
+	p.Env, searchPath = lastWins(d.Run.Env)
+	if p.Path, err = findProgram(p.Args[0], searchPath, d.Dir); err != nil {
+		return nil, nil, err
 	}
-	attr := &syscall.SysProcAttr{Setpgid: true}
-	if k.Root != "" && k.Who.Demote {
-		attr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
+	if k.Root != "" {
+		p.Account = k.Who.account()
 	}
-	pid, err := syscall.ForkExec(program, d.Run.Args, &syscall.ProcAttr{
-		Dir: d.Dir, Env: env, Sys: attr,
-		Files: []uintptr{0, uintptr(d.fds[0]), uintptr(d.fds[1])}, // the supervisor's own input is /dev/null
-	})
-	if err != nil {
-		return 0, fmt.Errorf("cannot run %s: %w%s", name, err, advice(err))
+	if err := k.fenceIn(d.Run.Barred); err != nil {
+		return nil, nil, err
 	}
 	if threads := uint64(2 * d.Run.Threads); threads > 0 && k.Root != "" && countsPerNamespace() { //nolint:gosec // it is not negative
-		// This stops a flood between two looks. It fails if the program has ended, or the pilot's own limit is lower.
-		_ = unix.Prlimit(pid, unix.RLIMIT_NPROC, &unix.Rlimit{Cur: threads, Max: threads}, nil)
+		p.Limits[unix.RLIMIT_NPROC] = unix.Rlimit{Cur: threads, Max: threads} // this stops a flood between two looks
 	}
-	return pid, nil
+	opts, done, err := k.observe(d)
+	if err != nil {
+		return nil, nil, err
+	}
+	if r, err = trace.Start(p, opts); err != nil {
+		done()
+		return nil, nil, cannotRun(p.Args[0], err)
+	}
+	return r, done, nil
+}
+
+func cannotRun(name string, err error) error {
+	if errors.Is(err, trace.ErrRefused) {
+		return err
+	}
+	return fmt.Errorf("cannot run %s: %w%s", name, err, advice(err))
+}
+
+// inheritedFileLimit returns the limit on open files as it was before Go raised it. An exec puts that back, even one that fails.
+func inheritedFileLimit() (inherited unix.Rlimit) {
+	var raised unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &raised) // none of these can fail otherwise
+	_ = syscall.Exec("", nil, nil)
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &inherited)
+	_ = unix.Setrlimit(unix.RLIMIT_NOFILE, &raised)
+	return inherited
 }
 
 // countsPerNamespace reports whether the kernel's limit on processes is a sandbox's own, as since Linux 5.14, and not its account's.
@@ -55,10 +76,11 @@ func countsPerNamespace() bool {
 	return major > 5 || major == 5 && minor >= 14
 }
 
-// startFailure tells a machine that is out of processes, memory or files from a program that cannot run.
+// startFailure tells a machine that is out of processes, memory or files, or whose disk fails, from a program that cannot run.
 func startFailure(err error) Result {
 	errno, _ := errors.AsType[syscall.Errno](err)
-	short := slices.Contains([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, errno)
+	short := slices.Contains([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE}, errno) ||
+		trace.IsFault(errno) || errors.Is(err, trace.ErrRefused) || errors.Is(err, errNoFence)
 	return Result{StartError: err.Error(), ExitCode: 127, Shortage: short}
 }
 

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
 )
 
 // No signal ends a process whose request a hung file system has taken. It runs no more of its own code, so it is left behind
@@ -18,20 +20,17 @@ const (
 
 var errStuck = errors.New("a process did not end when it was killed, as when a file system of this machine hangs")
 
-// reapAll kills and collects whatever is left of a program, and reports whether all has ended.
-func (k *supervisor) reapAll(program, patience int, result *Result) bool {
+// endAll kills whatever is left of a program, and reports whether all has ended.
+func (k *supervisor) endAll(r *trace.Run, gone <-chan struct{}, patience int) bool {
 	for left := patience; left > 0; {
-		state := reap(program, result)
-		if state == noChildren {
-			return true
-		}
-		k.killAll()
-		if state != noneEnded {
-			left = patience
-			continue
+		if r.Lasts() {
+			k.killAll()
 		}
 		select {
-		case <-k.children:
+		case <-gone:
+			return true
+		case <-r.Reaped:
+			left = patience
 		case <-time.After(killTick):
 			left--
 		}

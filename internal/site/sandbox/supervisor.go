@@ -13,6 +13,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/fence"
+	"example.org/tess/internal/site/trace"
 )
 
 const (
@@ -30,17 +33,24 @@ func init() { //nolint:gochecknoinits // see above
 		keep()
 		os.Exit(0)
 	}
+	if len(os.Args) == 2 && os.Args[0] == trialName {
+		os.Exit(trial(os.Args[1]).run())
+	}
 }
 
 // startSelf starts a supervisor, whose files from supervisorFD on are those handed to it.
 func startSelf(attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error) {
+	return startCopy([]string{supervisorName}, attr, handed)
+}
+
+func startCopy(args []string, attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error) {
 	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
 	if err != nil {
 		return nil, err
 	}
 	defer null.Close()
-	process, err := os.StartProcess("/proc/self/exe", []string{supervisorName}, &os.ProcAttr{
-		Env: []string{"GOMAXPROCS=1"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
+	process, err := os.StartProcess("/proc/self/exe", args, &os.ProcAttr{
+		Env: []string{"GOMAXPROCS=2"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
 	})
 	if err != nil && attr.Cloneflags != 0 {
 		return nil, cloneFailure(err)
@@ -51,8 +61,10 @@ func startSelf(attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error
 // supervisor is a sandbox's first process. It starts programs and reaps what they leave.
 type supervisor struct {
 	setup
-	orders   chan delivery // closed when the pilot is gone
-	children chan os.Signal
+	link   *link
+	orders chan delivery // closed when the pilot is gone
+	fence  *fence.Fence  // nil until a program needs one
+	files  unix.Rlimit   // the limit on open files that programs get
 }
 
 type delivery struct {
@@ -65,7 +77,7 @@ func keep() {
 	if err != nil {
 		return
 	}
-	k := &supervisor{orders: make(chan delivery), children: make(chan os.Signal, 1)}
+	k := &supervisor{link: l, orders: make(chan delivery)}
 	if _, err := l.receive(&k.setup); err != nil {
 		return
 	}
@@ -88,13 +100,14 @@ func keep() {
 	_ = l.send(built{})
 	for d := range k.orders {
 		if d.Run != nil { // a signal here came too late for its program
-			_ = l.send(k.run(d))
+			k.run(d)
 		}
 	}
 }
 
 func (k *supervisor) prepare(l *link) error {
-	signal.Notify(k.children, unix.SIGCHLD)
+	ignoreChildren()
+	k.files = inheritedFileLimit()
 	raiseAlarms()
 	// Caught, not ignored: programs would inherit an ignored signal.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGABRT, unix.SIGPIPE,
@@ -138,6 +151,7 @@ func outlivePilot(l *link) error {
 	died, armed := make(chan os.Signal, 1), make(chan error)
 	signal.Notify(died, unix.SIGPWR)
 	go func() { // on another thread, since each can ask for one signal
+		runtime.LockOSThread() // or the fence might end this one
 		armed <- unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGPWR), 0, 0, 0)
 		<-died
 		l.close()
@@ -145,50 +159,70 @@ func outlivePilot(l *link) error {
 	return errors.Join(<-armed, unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0))
 }
 
-func (k *supervisor) run(d delivery) Result {
-	pid, err := k.start(d)
+// run starts a program and serves it, on the one thread that may, while another goroutine attends to the pilot.
+func (k *supervisor) run(d delivery) {
+	r, done, err := k.start(d)
 	for _, fd := range d.fds {
 		_ = unix.Close(fd)
 	}
 	if err != nil {
-		return startFailure(err)
+		_ = k.link.send(startFailure(err))
+		return
 	}
-	if k.Root == "" {
-		defer killOnExit(pid)()
-	}
-	defer watchRoom(d.Dir)()
-	var result Result
-	// This thread is as low as the program, and Go would need another to wake it.
-	var supervising sync.WaitGroup
-	supervising.Go(func() {
-		if ended := k.supervise(pid, d.order, &result); !ended {
-			k.killAll()
+	gone := make(chan struct{})
+	var attending sync.WaitGroup
+	attending.Go(func() {
+		result := k.attend(r, d, gone)
+		done()
+		_ = k.link.send(result)
+		if result.Stuck || result.Breach == blinded {
+			os.Exit(0) // Wait may never return
 		}
 	})
-	supervising.Wait()
+	r.Wait()
+	close(gone)
+	attending.Wait()
+}
+
+// attend holds a program to its orders and limits, and ends whatever it leaves running.
+func (k *supervisor) attend(r *trace.Run, d delivery, gone <-chan struct{}) (result Result) {
+	if k.Root == "" {
+		defer killOnExit(r.Pid)()
+	}
+	k.supervise(r, d.order, &result)
+	r.Doom()
 	if result.Breach == blinded && k.Root == "" {
 		return result // it cannot list its processes, which are left to killOnExit and killStrays
 	}
-	// Whatever the program left running ends with it.
-	result.Stuck = !k.reapAll(pid, d.Run.KillTicks, &result)
+	result.Stuck = !k.endAll(r, gone, d.Run.KillTicks)
 	if k.Root != "" {
 		removeIPC()
+	}
+	if k.fence != nil {
+		k.fence.Clear()
+	}
+	end := r.Ending()
+	if end.Err != nil {
+		return startFailure(cannotRun(d.Run.Args[0], end.Err))
+	}
+	result.CPU, result.PeakMemory = end.CPU, max(result.PeakMemory, end.PeakMemory)
+	if result.ExitCode = end.Status.ExitStatus(); end.Status.Signaled() {
+		result.Signal = end.Status.Signal()
 	}
 	return result
 }
 
 // supervise returns when the program has ended or must.
-func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) {
-	limit, hold := run.Run.Memory, k.newHold(pid, run.Until)
+func (k *supervisor) supervise(r *trace.Run, run order, result *Result) {
+	limit, hold := run.Run.Memory, k.newHold(r.Pid, run.Until)
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
 	for {
 		select {
-		case <-k.children:
-			if reapProgram(pid, result) {
-				return true
-			}
+		case <-r.Ended:
+			return
+		case <-r.Continued:
 			if hold.stopped { // a batch system may have resumed every process
 				hold.stop()
 			}
@@ -196,21 +230,16 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 			hold.stop()
 		case d, ok := <-k.orders:
 			if !ok || d.Signal == unix.SIGKILL {
-				return false
+				return
 			}
-			if d.Signal != 0 {
-				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
-					return true
-				}
-				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
-					result.Terminated = true
-				}
+			if d.Signal != 0 && r.Signal(d.Signal) && d.Signal == unix.SIGTERM {
+				result.Terminated = true
 			}
 			hold.set(d.Until)
 		case <-look.C:
 			used := k.inspect(run.Run, result)
 			if result.OutOfMemory || result.Breach != "" {
-				return false
+				return
 			}
 			look.Reset(nextWatch(limit, used))
 		}
@@ -273,51 +302,4 @@ func (k *supervisor) killAll() {
 	for _, pid := range descendants() {
 		_ = unix.Kill(pid, unix.SIGKILL)
 	}
-}
-
-type reaped int
-
-const (
-	reapedProgram reaped = iota
-	reapedOther
-	noneEnded
-	noChildren
-)
-
-// reapProgram collects the program if it has ended already.
-func reapProgram(program int, result *Result) bool {
-	state := reapedOther
-	for state == reapedOther {
-		state = reap(program, result)
-	}
-	return state != noneEnded
-}
-
-// reap collects one ended child, if there is one, and adds its usage to result.
-func reap(program int, result *Result) reaped {
-	var status syscall.WaitStatus
-	var usage syscall.Rusage
-	pid, err := syscall.Wait4(-1, &status, unix.WNOHANG|unix.WALL, &usage)
-	switch {
-	case errors.Is(err, syscall.EINTR):
-		return reapedOther
-	case err != nil:
-		return noChildren
-	case pid == 0:
-		return noneEnded
-	}
-	result.CPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	// A child's peak starts at its parent's, so only a higher one is its own.
-	var own syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil && usage.Maxrss > own.Maxrss {
-		result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
-	}
-	if pid != program {
-		return reapedOther
-	}
-	result.ExitCode = status.ExitStatus()
-	if status.Signaled() {
-		result.Signal = status.Signal()
-	}
-	return reapedProgram
 }

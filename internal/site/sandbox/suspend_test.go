@@ -36,14 +36,14 @@ func background(t *testing.T, c *Sandbox, cmd Command) (steering chan Steer, wai
 	return steering, func() int { <-done; return result.ExitCode }
 }
 
-// states returns the first letter of the state of each process whose command line has the mark.
+// states returns the first letter of the state of each process whose command line has the mark. A traced one that has stopped counts as T too.
 func states(mark string) (letters string, pids []string) {
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range files {
 		if line, _ := os.ReadFile(file); bytes.Contains(line, []byte(mark)) {
 			stat, _ := os.ReadFile(filepath.Dir(file) + "/stat")
 			if _, rest, ok := strings.Cut(string(stat), ") "); ok {
-				letters, pids = letters+rest[:1], append(pids, filepath.Base(filepath.Dir(file)))
+				letters, pids = letters+strings.ToUpper(rest[:1]), append(pids, filepath.Base(filepath.Dir(file)))
 			}
 		}
 	}
@@ -78,7 +78,7 @@ func TestAllProcessesStopWhenTheirTimeIsUp(t *testing.T) {
 func withhold(t *testing.T, thread int) (release func()) {
 	waittest.Until(t, "the thread sleeps", func() bool {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", thread))
-		return bytes.Contains(call, []byte("futex"))
+		return bytes.Contains(call, []byte("do_wait"))
 	})
 	runtime.LockOSThread() // a tracer is a thread
 	if err := unix.PtraceSeize(thread); err != nil {
@@ -179,7 +179,7 @@ libc.posix_spawn(None, b"/bin/true", actions, None, (ctypes.c_char_p * 2)(b"true
 					threads += string(status)
 				}
 			}
-			return strings.Count(threads, "T (stopped)") == 2 // the child and the worker
+			return strings.Count(threads, "T (stopped)")+strings.Count(threads, "t (tracing stop)") == 2 // the child and the worker
 		})
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/trace"
 )
 
 // Boxes gives out sandboxes, and keeps the sent files that have been in them. It is safe for concurrent use.
@@ -38,8 +39,10 @@ func NewBoxes(host *sandbox.Host, dir string, limit int64) *Boxes {
 type Box struct {
 	*sandbox.Sandbox
 	Sent Sent
-	// Signalled reports whether it has had a signal from outside.
-	Signalled func() bool
+	// Seen tells what has happened in it, and SeenOfProgram what has since NewProgram.
+	Seen, SeenOfProgram func() sandbox.Seen
+	// Untraced is set if its programs use a debugger.
+	Untraced bool
 
 	home *Boxes
 	user string
@@ -55,7 +58,23 @@ func (s *Boxes) Acquire(t sandbox.Tenant) (*Box, error) {
 		s.host.Discard(box)
 		return nil, err
 	}
-	return &Box{Sandbox: box, Signalled: box.WatchSignals(), home: s, user: t.User}, nil
+	seen := box.Watch()
+	return &Box{Sandbox: box, Seen: seen, SeenOfProgram: seen, home: s, user: t.User}, nil
+}
+
+// NewProgram comes before a program is started.
+func (b *Box) NewProgram() { b.SeenOfProgram = b.Watch() }
+
+// Traces reports whether its programs are traced.
+func (b *Box) Traces() bool { return b.Sandbox.Traces() && !b.Untraced }
+
+// Signalled reports whether it has had a signal from outside, though that may have been kept from its programs.
+func (b *Box) Signalled() bool { return b.Seen().Has(trace.Signalled) }
+
+// Run is the sandbox's.
+func (b *Box) Run(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
+	cmd.Untraced = b.Untraced
+	return b.Sandbox.Run(ctx, cmd)
 }
 
 // Discard ends a sandbox that is not to be used again.

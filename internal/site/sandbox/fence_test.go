@@ -1,0 +1,159 @@
+package sandbox
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/tess/internal/site/fence"
+)
+
+// eachWidth builds testdata/subject for 64 and 32 bits, and runs the test with a function that puts it in a sandbox, as ./subject.
+func eachWidth(t *testing.T, test func(t *testing.T, put func(*Sandbox))) {
+	for _, arch := range []string{runtime.GOARCH, map[string]string{"amd64": "386", "arm64": "arm"}[runtime.GOARCH]} {
+		t.Run(arch, func(t *testing.T) {
+			t.Parallel()
+			program := t.TempDir() + "/subject"
+			build := exec.CommandContext(t.Context(), "go", "build", "-o", program, "./testdata/subject")
+			build.Env = append(os.Environ(), "GOARCH="+arch, "CGO_ENABLED=0")
+			if out, err := build.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			if err := exec.CommandContext(t.Context(), program, "nothing").Run(); err != nil {
+				t.Skipf("this machine cannot run such a program: %v", err)
+			}
+			test(t, func(c *Sandbox) {
+				must(t, exec.CommandContext(t.Context(), "install", "-m", "755", program, c.Work()).Run())
+			})
+		})
+	}
+}
+
+// mock listens on loopback, sends each caller a byte, and counts them.
+func mock(t *testing.T, host string) (netip.AddrPort, *atomic.Int32) {
+	l, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		t.Skipf("this machine has no %s: %v", host, err)
+	}
+	t.Cleanup(func() { _ = l.Close() })
+	calls := new(atomic.Int32)
+	go func() {
+		for c, err := l.Accept(); err == nil; c, err = l.Accept() {
+			calls.Add(1)
+			_, _ = c.Write([]byte{1})
+			_ = c.Close()
+		}
+	}()
+	return netip.MustParseAddrPort(l.Addr().String()), calls
+}
+
+func fenced(t *testing.T, barred ...netip.AddrPort) *Sandbox {
+	h := newHost(t, Config{Barred: fence.Barred(barred)})
+	if err := h.Fencing(); err != nil {
+		t.Skip(err)
+	}
+	return acquire(t, h, "ada")
+}
+
+func TestAProgramReachesEverythingButWhatIsBarred(t *testing.T) {
+	eachWidth(t, func(t *testing.T, put func(*Sandbox)) {
+		barred, calls := mock(t, "127.0.0.1")
+		open, _ := mock(t, "127.0.0.1")
+		c := fenced(t, barred)
+		put(c)
+		for way, times := range map[string]int{"dial tcp": 1, "threads": 50, "blocking": 1} {
+			if got := shell(t, c, fmt.Sprint("./subject ", way, " ", barred)); strings.Count(got, "permission denied") != times {
+				t.Errorf("%s to what is barred: %s", way, got)
+			}
+			if got := shell(t, c, fmt.Sprint("./subject ", way, " ", open)); strings.Count(got, "<nil>") != times {
+				t.Errorf("%s to what is not: %s", way, got)
+			}
+		}
+		if got := shell(t, c, fmt.Sprint("./subject blocking 0.0.0.0:", barred.Port())); got != "permission denied" {
+			t.Errorf("to no address, which is the machine's own: %s", got)
+		}
+		if got := shell(t, c, fmt.Sprint("./subject fastopen ", barred)); strings.Count(got, "not supported") != 2 {
+			t.Errorf("TCP Fast Open: %s", got)
+		}
+		if got := shell(t, c, "./subject ring"); got != "<nil>\npermission denied" && strings.Count(got, "not implemented") != 2 {
+			t.Errorf("io_uring, for nothing and for a connection: %s", got)
+		}
+		if calls.Load() != 0 {
+			t.Errorf("what is barred had %d calls", calls.Load())
+		}
+	})
+}
+
+func TestTheFenceHoldsForIPv6(t *testing.T) {
+	eachWidth(t, func(t *testing.T, put func(*Sandbox)) {
+		barred, _ := mock(t, "::1")
+		open, _ := mock(t, "::1")
+		barred4, _ := mock(t, "127.0.0.1")
+		c := fenced(t, barred, barred4)
+		put(c)
+		got := shell(t, c, fmt.Sprintf("./subject dial tcp '%s'; ./subject mapped %s; ./subject dial tcp '%s'", barred, barred4, open))
+		if !strings.HasSuffix(got, "permission denied\npermission denied\n<nil>") {
+			t.Error(got)
+		}
+	})
+}
+
+func TestLocalSocketsAndDatagramsPassTheFence(t *testing.T) {
+	eachWidth(t, func(t *testing.T, put func(*Sandbox)) {
+		barred, _ := mock(t, "127.0.0.1")
+		c := fenced(t, barred)
+		put(c)
+		abstract := fmt.Sprint("@tess-test-", barred.Port())
+		for _, name := range []string{"here", "/tmp/there", abstract, "/proc/self/fd/7/within"} {
+			if got := shell(t, c, "mkdir -p sub; cd sub; ../subject local "+name+" 7</tmp"); got != "true <nil>" {
+				t.Errorf("%s: %s", name, got)
+			}
+		}
+		if got := shell(t, c, "./subject dial unix /tmp/none"); !strings.HasSuffix(got, "no such file or directory") {
+			t.Error(got)
+		}
+
+		udp, err := net.ListenPacket("udp", "127.0.0.1:0")
+		must(t, err)
+		defer udp.Close()
+		if got := shell(t, c, fmt.Sprint("./subject datagrams ", udp.LocalAddr())); got != "<nil> <nil>" {
+			t.Fatal(got)
+		}
+		must(t, udp.SetDeadline(time.Now().Add(time.Minute)))
+		for _, want := range []string{"one", "two"} {
+			buf := make([]byte, 10)
+			if n, _, err := udp.ReadFrom(buf); string(buf[:n]) != want {
+				t.Errorf("got %q for %q: %v", buf[:n], want, err)
+			}
+		}
+	})
+}
+
+// A listener whose queue is full keeps a blocking connect waiting, while a timer interrupts that and the kernel starts it again.
+func TestAConnectThatSignalsInterruptIsMadeOnce(t *testing.T) {
+	barred, _ := mock(t, "127.0.0.1")
+	c := fenced(t, barred)
+	got := saidByPython(t, c, `
+import signal, socket, threading, time
+l = socket.socket(socket.AF_UNIX); l.bind("s"); l.listen(0)
+first, second = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
+first.connect("s")
+def accept():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); time.sleep(0.2); l.accept()
+threading.Thread(target=accept).start()
+signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, False)
+signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
+second.connect("s")
+signal.setitimer(signal.ITIMER_REAL, 0)
+second.send(b"x"); print(l.accept()[0].recv(1))`)
+	if got != "b'x'" {
+		t.Error(got)
+	}
+}

@@ -1,0 +1,61 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"example.org/tess/internal/site/trace"
+)
+
+// ledgerVariable, if a command sets it to 1, becomes the name of a file in which the program finds every name that it has
+// looked up, in the form that package trace gives. It becomes empty if the program is not traced.
+const ledgerVariable = "TESS_LEDGER"
+
+// withLedger returns the environment with that variable filled in, and the file's name if one is wanted.
+func withLedger(env []string, dir string, traced bool) (_ []string, ledger string) {
+	for i, setting := range env {
+		if strings.TrimPrefix(setting, "APPTAINERENV_") != ledgerVariable+"=1" {
+			continue
+		}
+		if traced {
+			ledger = dir + "/.tess-ledger"
+		}
+		env = slices.Clone(env)
+		env[i] = strings.TrimSuffix(setting, "1") + ledger
+	}
+	return env, ledger
+}
+
+// observe begins to look out for what happens to a program that is about to start, until done is called. It returns how to trace that, if at all.
+func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err error) {
+	if !d.Run.Traced {
+		return nil, watchRoom(d.Dir), nil
+	}
+	var mu sync.Mutex
+	var ledger *os.File
+	stopWatch := func() {}
+	opts = &trace.Options{Shared: k.Root == "", Disk: d.Run.Disk, Tell: func(e trace.Event, details string) {
+		raise(e, details)
+		if e == trace.Unseen {
+			mu.Lock()
+			defer mu.Unlock()
+			stopWatch = watchRoom(d.Dir)
+		}
+	}}
+	if d.Run.Ledger != "" {
+		_ = RemoveAll(d.Run.Ledger) // whatever an earlier run has left there; if that stays, the next call fails
+		if ledger, err = os.OpenFile(d.Run.Ledger, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444); err != nil {
+			return nil, nil, fmt.Errorf("make the ledger of names: %w", err)
+		}
+		opts.Ledger = ledger
+	}
+	return opts, func() {
+		mu.Lock()
+		defer mu.Unlock()
+		stopWatch()
+		_ = ledger.Close() // the program has read all that it will
+	}, nil
+}
