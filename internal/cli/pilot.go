@@ -20,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/cloud"
+	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/pilot"
 	"example.org/tess/internal/syntax/units"
 )
@@ -34,6 +35,7 @@ type pilotFlags struct {
 	memory, disk        units.Size
 	lifetime            time.Duration
 	cloud, cloudAddress string
+	bar                 []string
 	check               bool
 }
 
@@ -68,6 +70,9 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.BoolVar(&o.AnyUser, "any-user", false, "run even if the machine forbids the namespaces that keep jobs apart; any job can then read the site's token, and other users' jobs")
 	f.StringVar(&o.FallbackUser, "fallback-user", "", "if the machine cannot isolate jobs, serve only this `user`, whose jobs can then read the site's token")
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")
+	f.BoolVar(&o.NoTracing, "no-tracing", false, "do not trace jobs, as if the machine forbade it; a brief fault of the disk may then go unseen")
+	f.StringArrayVar(&o.bar, "bar", nil, "an IP `address`, with or without a port, that jobs must not connect to; may repeat")
+	f.BoolVar(&o.Unbarred, "lend-metadata", false, "let jobs reach the cloud's metadata service, and so the machine's credentials")
 	f.Var((*units.Duration)(&o.Notice), "notice", "how long the machine stays after SIGTERM")
 	f.Var((*units.Duration)(&o.lifetime), "lifetime", "leave before this much time has passed (default: no limit)")
 	f.Var((*units.Duration)(&o.IdleExit), "idle-exit", "leave after this long with no work; 0 is never")
@@ -155,6 +160,13 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
 			return cfg, usagef("--cloud: %w", err)
 		}
+	}
+	for _, text := range o.bar {
+		address, err := fence.Parse(text)
+		if err != nil {
+			return cfg, usagef("--bar: %w", err)
+		}
+		cfg.Barred = append(cfg.Barred, address)
 	}
 	host, _ := os.Hostname() // the rest will do
 	host, _, _ = strings.Cut(host, ".")

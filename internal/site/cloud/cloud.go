@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -21,6 +23,7 @@ const pollEvery = time.Second
 
 // Watcher watches one vendor's metadata service.
 type Watcher struct {
+	moved  *url.URL // nil for the vendor's usual address
 	base   string
 	client *http.Client
 	vendor vendor
@@ -47,10 +50,30 @@ func New(name, address string) (*Watcher, error) {
 		return nil, fmt.Errorf("unknown cloud %q: use aws, gcp or azure", name)
 	}
 	w.base = strings.TrimSuffix(cmp.Or(address, w.base), "/")
-	if u, err := url.Parse(w.base); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+	u, err := url.Parse(w.base)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
 		return nil, fmt.Errorf("the metadata address %q is not of the form http://HOST[:PORT]", address)
 	}
+	if address != "" {
+		w.moved = u
+	}
 	return w, nil
+}
+
+// Moved returns where the service listens, if New was given an address.
+func (w *Watcher) Moved(ctx context.Context) (all []netip.AddrPort, err error) {
+	if w.moved == nil {
+		return nil, nil
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", cmp.Or(w.moved.Port(), w.moved.Scheme))
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip", w.moved.Hostname())
+	for _, address := range addresses {
+		all = append(all, netip.AddrPortFrom(address, uint16(port)))
+	}
+	return all, err
 }
 
 // Wait returns the time at which the machine will be taken, once that is known, or ctx's error.

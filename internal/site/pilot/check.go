@@ -66,10 +66,30 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	if why := p.boxes.Cgroups(); why != nil {
 		found[4].Detail = fmt.Sprintf("jobs are held to theirs by watching, since %v", why)
 	}
+	found = append(found, p.checkTracing(), p.checkFence())
 	if p.cfg.Invitation == nil {
 		return append(found, Finding{"grid", Limited, "not tried: add --join"})
 	}
 	return append(found, p.checkGrid(ctx)...)
+}
+
+func (p *Pilot) checkTracing() Finding {
+	if why := p.boxes.Tracing(); why != nil {
+		return Finding{"tracing", Limited, fmt.Sprintf("none (%v): a brief fault of the disk, or a signal to a program alone, may go unseen", why)}
+	}
+	return finding("tracing", nil, "jobs' signals and errors are seen with ptrace")
+}
+
+func (p *Pilot) checkFence() Finding {
+	switch why := p.boxes.Fencing(); {
+	case p.unfenced() != nil:
+		return finding("network", p.unfenced(), "")
+	case why != nil:
+		return Finding{"network", Limited, fmt.Sprintf("jobs could reach a cloud's metadata service (%v)", why)}
+	case p.cfg.Unbarred:
+		return Finding{"network", Limited, "jobs could reach a cloud's metadata service (--lend-metadata)"}
+	}
+	return finding("network", nil, "jobs are kept from clouds' metadata services")
 }
 
 func (p *Pilot) tryJob(ctx context.Context) error {

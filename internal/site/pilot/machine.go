@@ -27,6 +27,10 @@ func (p *Pilot) inspect() error {
 	var err error
 	boxes := sandbox.Config{
 		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: cfg.Hide, Elsewhere: cfg.Elsewhere, MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
+		NoTracing: cfg.NoTracing,
+	}
+	if boxes.Barred, err = cfg.barred(); err != nil {
+		return err
 	}
 	if !cfg.oneJob {
 		boxes.Private = p.folder.dir
@@ -73,6 +77,11 @@ func (p *Pilot) inspect() error {
 	if why := p.boxes.Isolation(); why != nil {
 		p.machine.Unisolated, p.machine.OneUser = true, cfg.FallbackUser != "" && !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
+	} else if why := p.boxes.Fencing(); why != nil {
+		p.log.Warn("jobs could reach a cloud's metadata service from this machine", "why", why)
+	}
+	if why := p.boxes.Tracing(); why != nil {
+		p.log.Warn("jobs are not traced on this machine, so a brief fault of the disk or a signal to a program alone may go unseen", "why", why)
 	}
 	return nil
 }

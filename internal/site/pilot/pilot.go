@@ -6,6 +6,7 @@
 package pilot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/site/cloud"
+	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
@@ -49,6 +51,11 @@ type Config struct {
 	FallbackUser string
 	// NoNamespaces behaves as if the machine forbade namespaces.
 	NoNamespaces bool
+	// NoTracing behaves as if it forbade ptrace.
+	NoTracing bool
+	// Barred is what jobs must not connect to, besides the clouds' metadata services. Unbarred lets them reach those.
+	Barred   fence.Barred
+	Unbarred bool
 
 	// Notice is how long the machine stays after a notice that names no time.
 	Notice time.Duration
@@ -125,7 +132,7 @@ func (p *Pilot) exposure() error {
 
 // Run works until the pilot has left after a notice, or ctx ends, which kills its jobs.
 func (p *Pilot) Run(ctx context.Context) error {
-	if err := p.exposure(); err != nil {
+	if err := cmp.Or(p.exposure(), p.unfenced()); err != nil {
 		return err
 	}
 	held, release := p.folder.lock.Guard(ctx)

@@ -118,7 +118,6 @@ func TestEC2AgainstAMock(t *testing.T) {
 	job.TokenFile = mock.bin + "/token"
 	cfg := EC2Config{Region: "test-1", Endpoint: server.URL, Credentials: mock.bin + "/keys", Image: "ami-1", InstanceType: "m7a.large"}
 	check(t, os.WriteFile(job.TokenFile, []byte(token+"\n"), 0o600), os.WriteFile(cfg.Credentials, []byte("key\r\nsecret\r\n"), 0o600),
-		os.WriteFile(mock.bin+"/ip", []byte("#!/bin/sh\n"), 0o755),
 		os.WriteFile(mock.bin+"/shutdown", []byte("#!/bin/sh\necho \"$*\" >> \"$0.notes\"\n"), 0o755))
 	conforms(t, job, func(job Job) Backend {
 		e, err := NewEC2(t.Context(), job, cfg, 0.25)

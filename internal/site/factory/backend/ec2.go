@@ -79,16 +79,10 @@ func optional(s string) *string {
 	return &s
 }
 
-// fenceMetadata keeps jobs, which run as nobody under a root pilot, from the metadata service and the credentials in it.
-// An instance on which it fails starts no pilot.
-const fenceMetadata = `
-ip -4 rule add uidrange 65534-65534 to 169.254.169.254 prohibit
-[ ! -d /proc/sys/net/ipv6 ] || ip -6 rule add uidrange 65534-65534 to fd00:ec2::254 prohibit`
-
 // userData powers off when the pilot ends or fails to start, and in any case when its time is up,
 // so an instance costs no more than was set aside for it even if the factory is gone.
 func (e *EC2) userData(name string) string {
-	preamble := "trap 'shutdown -h now' EXIT\nshutdown -h +" + minutes(e.job.Time) + fenceMetadata
+	preamble := "trap 'shutdown -h now' EXIT\nshutdown -h +" + minutes(e.job.Time)
 	if strings.HasSuffix(name, batchMark) { // cloud-init is what runs this script
 		preamble += "\nmember=$(cloud-init query ds.meta_data.ami_launch_index)"
 	}

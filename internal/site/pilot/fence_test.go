@@ -1,0 +1,41 @@
+package pilot_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// Every address here is a mock's, on loopback.
+func TestAJobReachesNeitherTheMetadataServiceNorWhatIsBarred(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("/usr/bin/curl"); err != nil {
+		t.Skip("needs curl")
+	}
+	g := startGrid(t, 0)
+	if said := g.Run("pilot", "--check"); !strings.Contains(said, "jobs are kept from") {
+		t.Skip(said)
+	}
+	mock := func() string {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "FALSE") }))
+		t.Cleanup(server.Close)
+		return server.URL
+	}
+	metadata, barred, open := mock(), mock(), mock()
+	for i, c := range []struct{ flag, want string }{{"--lend-metadata=false", "7 7 FALSE0"}, {"--lend-metadata", "FALSE0 7 FALSE0"}} {
+		tag := fmt.Sprint("p", i)
+		startPilot(t, g, tag, "--tag", tag, "--cloud", "gcp", "--cloud-address", metadata, "--bar", strings.TrimPrefix(barred, "http://"), c.flag)
+		task := g.Run("submit", "--require", tag, "--", "sh", "-c", `for url; do curl -s --noproxy '*' $url; echo $?; done | xargs`, "sh", metadata, barred, open)
+		g.Run("wait", task)
+		if got := g.Run("logs", task+".0", "--stdout"); got != c.want {
+			t.Errorf("with %s curl gave %q, not %q", c.flag, got, c.want)
+		}
+	}
+	out, err := g.Command(t.Context(), "pilot", "--check", "--no-namespaces", "--bar", "127.0.0.1:1").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "cannot be kept from what --bar names") {
+		t.Errorf("without namespaces: %v\n%s", err, out)
+	}
+}
