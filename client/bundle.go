@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"path"
 	"path/filepath"
 	"time"
@@ -37,17 +38,21 @@ type storedTree struct {
 
 // gather lists the files to send.
 func gather(send []File, imagePath string) (*attachments, error) {
-	return gatherOver(nil, send, imagePath)
+	return gatherOver(tree{}, send, imagePath)
 }
 
-// gatherOver is gather for files that are laid over a task's.
-func gatherOver(earlier map[string]*filetree.Entry, send []File, imagePath string) (*attachments, error) {
+// gatherOver is gather for files that are laid over a task's, of which an empty tree tells.
+func gatherOver(empty tree, send []File, imagePath string) (*attachments, error) {
 	l := &attachments{imageName: "image"}
 	if len(send) > 0 {
-		l.bundle = &tree{limits: sendLimits(), links: keepInnerLinks, earlier: earlier}
+		l.bundle, empty.limits, empty.links = &empty, sendLimits(), keepInnerLinks
 		if err := l.bundle.addAll(send); err != nil {
 			return nil, err
 		}
+		if err := l.bundle.record(send); err != nil {
+			return nil, err
+		}
+		l.bundle.listLinks()
 		l.arch, l.archFile = l.bundle.arch()
 	}
 	if imagePath == "" {
@@ -79,11 +84,16 @@ func (s Submission) Check() error {
 	return err
 }
 
+// The PAX records of an entry's Origin and SameAs.
+const originKey, sameAsKey = "TESS.origin", "TESS.sameas"
+
 func asTar(sources []filetree.Source) ([]byte, error) {
 	var out bytes.Buffer
 	archive := tar.NewWriter(&out)
 	for _, s := range sources {
 		header := &tar.Header{Name: s.Path(), Mode: 0o755, Typeflag: tar.TypeDir, Format: tar.FormatPAX}
+		header.PAXRecords = map[string]string{originKey: string(s.GetOrigin()), sameAsKey: string(s.GetSameAs())}
+		maps.DeleteFunc(header.PAXRecords, func(_, value string) bool { return value == "" })
 		var data []byte
 		switch {
 		case s.GetKind() == filetree.Entry_KIND_LINK:
@@ -148,6 +158,11 @@ func fromTar(data []byte) (map[string]entry, error) {
 			entries[name] = dataEntry(name, header.Mode&0o100 != 0, contents, header.ModTime)
 		default:
 			return nil, fmt.Errorf("%s is not a file, folder or link", name)
+		}
+		for key, field := range map[string]*[]byte{originKey: &entries[name].Origin, sameAsKey: &entries[name].SameAs} {
+			if value := header.PAXRecords[key]; value != "" {
+				*field = []byte(value)
+			}
 		}
 	}
 }

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -10,256 +12,275 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/condor"
 )
 
-// A bundle does not say where its files came from. So the one rule for a file that is sent again is this: it belongs under
-// the end of its own path that the task has, as a file or as a folder to hold it. If several ends fit, those that stand for
-// other local files are set aside. What is then still in doubt is refused.
+// A bundle records where each of its files came from. So a path that is sent again replaces all that was read from it, and
+// a new one joins the folder that it lies in. A path that the record does not know, as in a project that has moved or for
+// a task from before 0.7.0, goes by name: under the one end of it that the task has. Anything else is refused.
 
-// A spot is a name in a bundle that a local path may be meant for.
-type spot struct {
-	area string   // the folder of the bundle in which tail starts: "" or condor.HereDir
-	root string   // the local folder in which it starts
-	tail []string // the last elements of the local path
-}
-
-func (s spot) relative() string { return path.Join(s.tail...) }
-func (s spot) name() string     { return s.area + s.relative() }
-
-// placer finds the names of files among those that a task was sent.
-type placer struct {
+// A resending is new files, each under its name among those that a task has.
+type resending struct {
 	*sentFiles
 	command []string // that will run with them
 	condor  bool     // it runs through the script of a submit file
+
+	origins *origins
+	files   map[string]File // by name
+	named   map[string]bool // those that the caller has named
+	links   map[string]bool // those that came from where one of the task's links did
+	notes   []string        // on what they replace, once they have been listed
 }
 
-// placeAmong is place for one of several paths. One that lies in another of them gets there with that folder,
-// so it can only have been named again for its copy at the top, as in a submission.
-func (p placer) placeAmong(local string, send []File) ([]string, error) {
-	names, err := p.place(local)
-	top := File{Path: local}.name()
-	if err != nil && !p.condor && p.has(top) && slices.ContainsFunc(send, func(f File) bool {
-		below, inside := strings.CutPrefix(localpath.Clean(local), localpath.Clean(f.Path)+"/")
-		return inside && f.Name == "" && p.has(path.Join(f.name(), below))
-	}) {
-		return []string{top}, nil
+// newResending gives each new file its names.
+func newResending(sent *sentFiles, command []string, send []File) (*resending, error) {
+	r := &resending{
+		sentFiles: sent, command: command, condor: slices.Contains(command, condor.RunnerPath),
+		origins: newOrigins(), files: map[string]File{}, named: map[string]bool{}, links: map[string]bool{},
 	}
-	return names, err
+	if r.condor && r.has(condor.NamelessPath) && slices.ContainsFunc(send, func(f File) bool { return f.Name == "" }) {
+		return nil, errors.New("an older tess submitted this task, and kept no names for its files: run tess submit --condor again")
+	}
+	r.addOrigins(func(e *filetree.Entry) string { return string(e.GetOrigin()) })
+	var homes []spot
+	for _, f := range send {
+		if f.Name == "" {
+			continue
+		} else if other, taken := r.files[f.name()]; taken && other.Path != f.Path {
+			return nil, fmt.Errorf("%s and %s would both arrive as %s", other.Path, f.Path, f.name())
+		}
+		r.files[f.name()], r.named[f.name()] = f, true
+		if abs, _ := localpath.Abs(f.Path); f.name() == "." || strings.HasSuffix(abs, "/"+spotOf(f.name()).tail) {
+			homes = append(homes, spotOf(f.name()).from(abs))
+		}
+	}
+	send = slices.DeleteFunc(slices.Clone(send), func(f File) bool { return f.Name != "" })
+	for _, f := range send {
+		home, err := r.place(f.Path)
+		if err != nil {
+			return nil, err
+		}
+		homes = append(homes, home...)
+	}
+	// What went by name shows where the rest of the task would lie beside it, and so where its links lead.
+	for _, home := range slices.CompactFunc(homes, func(a, b spot) bool { return a.area == b.area && a.root == b.root }) {
+		r.addOrigins(func(e *filetree.Entry) string {
+			if s := spotOf(e.Path()); s.area == home.area {
+				return filepath.Join(home.root, s.tail)
+			}
+			return ""
+		})
+	}
+	for _, f := range send {
+		r.refresh(physical(f.Path))
+	}
+	return r, nil
 }
 
-// place returns the names under which a local file or folder arrives.
-func (p placer) place(local string) ([]string, error) {
+func (r *resending) addOrigins(at func(*filetree.Entry) string) {
+	r.origins.add(r.entries, func(e *filetree.Entry) string {
+		if !r.sees(e.Path()) {
+			return ""
+		}
+		return at(e)
+	})
+}
+
+// sees reports whether the command can be meant to read a name. A merge has no use for the inputs of a submit file.
+func (r *resending) sees(name string) bool {
+	return !isInput(name) || r.condor && spotOf(name).area != ""
+}
+
+// place names one local file or folder. If it goes by name, place returns where.
+func (r *resending) place(local string) ([]spot, error) {
 	abs, err := localpath.Abs(local)
 	if err != nil {
 		return nil, err
 	}
+	top, typed, slot := File{Path: local}.name(), localpath.Clean(local), r.origins.slot(abs)
+	if top == "." {
+		slot = physical(abs)
+	}
+	inner := r.origins.within(physical(abs))
+	var names []string
+	for _, o := range inner {
+		if o.slot == slot || top == "." && o.real == slot {
+			names = append(names, o.name)
+		}
+	}
+	for _, name := range r.origins.names(slot) {
+		// A folder that was made beside those which were sent may as well hold mended copies.
+		if first, _, deep := strings.Cut(name, "/"); !deep || r.has(first) {
+			names, r.links[name] = append(names, name), r.entries[name].GetTarget() != nil
+		}
+	}
+	// What came from it by way of a link is refreshed later, and so are the inputs in a submit file's folder.
+	known := len(names) > 0 || len(inner) > 0 && (inner[0].real == physical(abs) || top == "." && r.condor)
+	var home []spot
+	if !known {
+		if names, home, err = r.byName(local, abs); err != nil {
+			return nil, err
+		} else if len(inner) > 0 && r.origins.found[names[0]] {
+			return nil, fmt.Errorf("the task's %s came from %s, and its %s from elsewhere: send only what has changed, or give --send-as %[3]s=%[4]s", inner[0].name, inner[0].local, names[0], local)
+		}
+	}
+	// As in a submission, it also arrives where the command looks for it.
+	if !r.condor && top != "." && !r.has(typed) && r.spells(typed) {
+		names = append(names, typed)
+	}
+	if !r.condor && top != "." && !r.has(top) && r.namesAlone(top) {
+		names = append(names, top)
+	}
+	for _, name := range names {
+		if err := r.add(local, name); err != nil {
+			return nil, err
+		}
+	}
+	return home, nil
+}
+
+func (r *resending) add(local, name string) error {
+	if other, taken := r.files[name]; taken && physical(other.Path) != physical(local) {
+		return fmt.Errorf("%s and %s would both arrive as %s", other.Path, local, name)
+	}
+	if r.condor && !r.has(name) && !strings.Contains(name, "/") && len(r.namesakes(name)) > 0 {
+		return fmt.Errorf("%s is new, and may meet %s in a job: say which is meant, as in --send-as %[2]s=%[1]s or --send-as %[3]s=%[1]s", local, r.namesakes(name)[0], name)
+	}
+	r.files[name] = File{Path: local, Name: name}
+	return nil
+}
+
+// refresh sends again all that was read from a path with no link in it, or from below that.
+func (r *resending) refresh(real string) {
+	for _, o := range r.origins.within(real) {
+		if real != "" && o.name != "." && !r.replaces(o.name) {
+			r.files[o.name] = File{Path: o.local, Name: o.name}
+		}
+	}
+}
+
+// replaces reports whether a name is, or lies in, one of the new files and folders.
+func (r *resending) replaces(name string) bool { return r.rootOf(name) != "" }
+
+// rootOf returns the name of the outermost such one.
+func (r *resending) rootOf(name string) (root string) {
+	first := name
+	for ; name != "." && name != "/"; name = path.Dir(name) {
+		if _, sent := r.files[name]; sent {
+			root = name
+		}
+		first = name
+	}
+	if f, spread := r.files["."]; spread && first != "." {
+		if _, err := os.Lstat(localpath.From(f.Path, first)); err == nil {
+			return "."
+		}
+	}
+	return root
+}
+
+// A spot is a name in a bundle, as the end of a local path.
+type spot struct {
+	area string // the folder of the bundle in which tail starts
+	root string // the local one
+	tail string
+}
+
+func spotOf(name string) spot {
+	for _, area := range []string{condor.HereDir, condor.RootDir} {
+		if tail, ok := strings.CutPrefix(name, area); ok {
+			return spot{area: area, tail: tail}
+		}
+	}
+	return spot{tail: name}
+}
+
+func (s spot) name() string { return s.area + s.tail }
+
+func (s spot) isTyped(typed string) bool {
+	return !filepath.IsAbs(typed) && strings.HasSuffix("/"+typed, "/"+s.tail)
+}
+
+func (s spot) from(abs string) spot {
+	s.root = filepath.Clean(strings.TrimSuffix(abs, "/"+s.tail) + "/")
+	return s
+}
+
+// byName places a path that the record does not know.
+func (r *resending) byName(local, abs string) (names []string, home []spot, _ error) {
 	top, typed := File{Path: local}.name(), localpath.Clean(local)
+	spots := r.spots(abs, typed)
+	if top == "." { // a folder that came from inside it is no rival to the top
+		inner := r.origins.within(physical(abs))
+		spots = slices.DeleteFunc(spots, func(s spot) bool {
+			return !r.has(s.name()) || slices.ContainsFunc(inner, func(o origin) bool { return o.name == s.name() })
+		})
+	}
 	switch {
-	case p.condor && p.has(condor.NamelessPath):
-		return nil, errors.New("an older tess submitted this task, and kept no names for its files: run tess submit --condor again")
-	case p.condor && p.has(condor.RootDir+abs[1:]):
-		return []string{condor.RootDir + abs[1:]}, nil
-	case p.condor && typed == "." && p.has(path.Clean(condor.HereDir)):
-		return p.placeContents(local, abs, path.Clean(condor.HereDir))
-	case top == "." && p.condor:
-		return []string{top}, nil
-	case top == ".":
-		return p.placeContents(local, abs, ".")
+	case top == "." && r.condor:
+		return nil, nil, fmt.Errorf("the task does not record that any of its files came from %s: name them one by one", local)
+	case top == "." && len(spots) == 0:
+		return []string{top}, []spot{spotOf(top).from(abs)}, nil
+	case top == "." || len(spots) == 1 && r.isFolder(spots[0].name()) && isDir(filepath.Join(abs, top)): // it may be a project, and the task's a package in it
+		return nil, nil, unclear(local, spots[0].name(), ".")
+	case len(spots) > 1:
+		return nil, nil, fmt.Errorf("%w, or both", unclear(local, spots[0].name(), spots[1].name()))
+	case !r.has(typed) && r.spells(typed):
+		return []string{typed}, nil, nil
+	case len(spots) == 1 && !r.has(spots[0].name()) && !spots[0].isTyped(typed):
+		return nil, nil, unclear(local, spots[0].name(), top)
+	case len(spots) == 1 && spots[0].area != "" && !r.has(spots[0].name()) && r.entries[path.Dir(spots[0].name())].GetOrigin() == nil:
+		return []string{spots[0].name(), top}, nil, nil // jobs may transfer only single files from that folder
+	case len(spots) == 1:
+		return []string{spots[0].name()}, spots, nil
 	}
-	spots := p.spots(abs, typed)
-	if transfers := condor.Transfers(p.has); p.condor && transfers.Known() && p.has(top) {
-		// A folder that no job transfers is no rival to the file at the top, where an earlier retry may have put this one.
-		spots = slices.DeleteFunc(spots, func(s spot) bool { return s.area != "" && !p.has(s.name()) && !transfers.InFolder(s.name()) })
+	if others := r.namesakes(top); len(others) > 0 && !r.namesAlone(top) && (top != typed || !r.origins.found[others[0]]) {
+		return nil, nil, unclear(local, others[0], top)
 	}
-	if len(spots) == 0 {
-		return p.placeNew(local, abs, top)
-	}
-	best, names := spots[0], []string{spots[0].name()}
-	for _, other := range spots[1:] {
-		copied, doubtful := p.isCopy(best, other)
-		switch {
-		case copied:
-			names = append(names, other.name())
-		case doubtful || !p.prefers(best, other, typed):
-			return nil, fmt.Errorf("%w, or --send-as %s=%s, or both", unclear(local, best.name(), other.name()), other.name(), local)
-		}
-	}
-	if p.mayBeWhole(abs, best) {
-		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, best.name(), "the top"), path.Clean(best.area), local)
-	}
-	if p.condor {
-		return p.placeInput(local, top, names)
-	}
-	// It arrives at the top too, as in a submission, if the jobs may look for it there and nothing else has that name.
-	sought := p.namesAlone(top) || !p.has(best.name()) && p.spells(typed)
-	if sought && !p.has(top) && !slices.Contains(names, top) {
-		names = append(names, top)
-	}
-	return names, nil
+	return []string{top}, nil, nil
 }
 
-// placeContents places the contents of a folder such as ".". They go to the top, unless the task has a folder under the end of its path.
-// Then they go to the one of those places which has nothing that the local folder lacks.
-func (p placer) placeContents(local, abs, top string) ([]string, error) {
-	places := []string{top}
-	for _, end, found := strings.Cut(abs, "/"); found; _, end, found = strings.Cut(end, "/") {
-		if p.isFolder(path.Join(top, end)) {
-			places = append(places, path.Join(top, end))
-		}
-	}
-	fitting := slices.DeleteFunc(slices.Clone(places), func(place string) bool { return !p.fits(abs, place) })
-	switch {
-	case len(fitting) == 1:
-		return fitting, nil
-	case len(places) > 1:
-		return nil, fmt.Errorf("%w, or --send-as %s=%s", unclear(local, places[1], "the top"), top, local)
-	case p.condor: // they would replace all of its inputs
-		return nil, fmt.Errorf("%s lacks some of the task's inputs: run this where the task was submitted, or name the files", local)
-	}
-	return places, nil
-}
-
-// mayBeWhole reports whether a local folder may be a project that was sent as its contents, and the spot a package of the same name in it.
-func (p placer) mayBeWhole(abs string, s spot) bool {
-	inner := filepath.Join(abs, s.relative())
-	if info, err := os.Stat(inner); err != nil || !info.IsDir() || !p.isFolder(s.name()) {
-		return false
-	}
-	return !p.has(path.Join(s.name(), s.relative())) || p.fits(abs, path.Clean(s.area)) && (!p.fits(abs, s.name()) || p.fits(inner, s.name()))
-}
-
-// fits reports whether a local folder has all the names that one of the task's has.
-func (p placer) fits(abs, folder string) bool {
-	for name := range p.entries {
-		if path.Dir(name) != folder {
-			continue
-		}
-		if _, err := os.Lstat(filepath.Join(abs, path.Base(name))); err != nil {
-			return false
-		}
-	}
-	return true
-}
-
-// placeInput settles the names of a file for the jobs of a submit file, which get only the inputs that they name.
-// A new file reaches them in a folder that they transfer, or else at the top, where it must not meet another.
-func (p placer) placeInput(local, top string, names []string) ([]string, error) {
-	transfers, name := condor.Transfers(p.has), names[0]
-	if p.has(name) {
-		return names, nil
-	}
-	atTop := true
-	switch {
-	case !strings.HasPrefix(name, condor.HereDir):
-		atTop = name == top
-	case !transfers.Known():
-		names = append(names, top)
-	case transfers.InFolder(name):
-		atTop = transfers.AtTop(name, false)
-	default:
-		names = []string{top}
-	}
-	for _, other := range p.namesakes(top) {
-		if atTop && transfers.AtTop(other, p.isFolder(other)) {
-			return nil, fmt.Errorf("%s is new, and would arrive as %s, as %s may: rename it, or say which is meant, as in --send-as %[3]s=%[1]s", local, top, other)
-		}
-	}
-	return slices.Compact(names), nil
-}
-
-// spots lists the ends of a path that fit the bundle and stand for no other local file, longest first.
-func (p placer) spots(abs, typed string) (spots []spot) {
-	areas := []string{""}
-	if p.condor {
-		areas = append(areas, condor.HereDir)
-	}
-	elements := strings.Split(abs, "/")
-	for i := 1; i < len(elements); i++ {
-		for _, area := range areas {
-			s := spot{area, "/" + path.Join(elements[:i]...), elements[i:]}
-			if p.has(s.name()) || len(s.tail) > 1 && (p.isFolder(area+s.tail[0]) || area == "" && s.relative() == typed && p.spells(typed)) {
+// spots lists the ends of a full path that the task has, or for which it has a folder, longest first.
+// A folder that is known to have come from elsewhere counts only if its name was typed.
+func (r *resending) spots(abs, typed string) (spots []spot) {
+	for _, tail, more := strings.Cut(abs, "/"); more; _, tail, more = strings.Cut(tail, "/") {
+		for _, area := range []string{"", condor.HereDir, condor.RootDir} {
+			s := spot{area: area, tail: tail}.from(abs)
+			first, _, deep := strings.Cut(tail, "/")
+			fits := r.has(s.name()) || deep && area != condor.RootDir && r.has(area+first) && !r.entries[area+first].IsFile()
+			if fits && r.sees(s.name()) && (!deep || !r.origins.found[area+first] || s.isTyped(typed)) {
 				spots = append(spots, s)
 			}
 		}
 	}
-	// A folder further up that only has the name of the typed one, and nothing of this path in the bundle, is no rival to it.
-	first, _, _ := strings.Cut(typed, "/")
-	spots = slices.DeleteFunc(spots, func(s spot) bool {
-		return s.tail[0] == first && strings.HasSuffix(s.relative(), "/"+typed) && !p.has(s.area+path.Join(s.tail[:2]...))
-	})
-	return slices.DeleteFunc(slices.Clone(spots), func(s spot) bool {
-		from := s.tail[0]
-		if p.has(s.name()) {
-			from = s.relative()
-		}
-		elsewhere := func(root string) bool { return isOther(filepath.Join(root, from), filepath.Join(s.root, from)) }
-		return s.relative() != typed && elsewhere(filepath.Dir(abs)) || slices.ContainsFunc(spots, func(o spot) bool { return elsewhere(o.root) })
-	})
+	return spots
 }
 
-// isOther reports whether there is something at a path, and it is not what is at another.
-func isOther(local, than string) bool {
-	a, err := os.Lstat(local)
-	b, _ := os.Lstat(than)
-	return err == nil && !os.SameFile(a, b)
+func isDir(local string) bool {
+	info, err := os.Stat(local)
+	return err == nil && info.IsDir()
 }
 
-// isCopy reports whether the shorter spot was filled from the same local file or folder as the longer, as a submission does
-// with a path that the command spells out. If they only look alike, that is doubtful.
-func (p placer) isCopy(long, short spot) (copied, doubtful bool) {
-	inLong := path.Join(long.tail[:len(long.tail)-len(short.tail)+1]...)
-	alike := p.has(long.area+inLong) && p.contents(long.area+inLong, true) == p.contents(short.area+short.tail[0], true)
-	copied = alike && (long.area != short.area || p.spells(inLong) || p.namesAlone(short.tail[0]))
-	return copied, alike && !copied
-}
-
-// prefers reports whether what was typed settles it for the longer of two spots.
-func (p placer) prefers(long, short spot, typed string) bool {
-	return len(long.tail) > len(short.tail) && strings.HasSuffix("/"+typed, "/"+long.relative()) &&
-		(p.has(long.name()) || !p.has(short.name()) || p.spells(long.relative()))
-}
-
-// placeNew puts a file at the top, unless it may be meant for one of its last name that has no other local source.
-func (p placer) placeNew(local, abs, top string) ([]string, error) {
-	if p.has(top) {
-		return nil, unclear(local, top, "another file")
-	}
-	for _, name := range p.namesakes(top) {
-		source := filepath.Join(filepath.Dir(abs), strings.TrimPrefix(name, condor.HereDir))
-		if !isOther(source, abs) && (p.condor || !p.namesAlone(top)) {
-			return nil, unclear(local, name, "a new "+top)
-		}
-	}
-	if p.condor {
-		return p.placeInput(local, top, []string{top})
-	}
-	return []string{top}, nil
-}
-
-// namesakes lists the files of a last name that the jobs can see.
-func (p placer) namesakes(last string) (names []string) {
-	for name := range p.entries {
-		if path.Base(name) == last && name != condor.RunnerPath && (p.condor || !strings.HasPrefix(name, path.Dir(condor.RunnerPath)+"/")) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
+// namesakes lists the task's files of a last name.
+func (r *resending) namesakes(last string) []string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(r.entries)), func(name string) bool { return path.Base(name) != last || !r.sees(name) })
+	slices.SortFunc(names, func(a, b string) int { return cmp.Or(cmp.Compare(depth(a), depth(b)), cmp.Compare(a, b)) })
 	return names
 }
 
 func unclear(local, one, other string) error {
-	return fmt.Errorf("%s may be meant as %s or as %s: say which, as in --send-as %[2]s=%[1]s", local, one, other)
+	return fmt.Errorf("the task does not record what came from %s, so say which it is: --send-as %s=%[1]s, or --send-as %[3]s=%[1]s", local, one, other)
 }
 
 // spells reports whether the command has a relative path of several elements.
-func (p placer) spells(name string) bool {
-	return filepath.IsLocal(name) && strings.Contains(name, "/") && slices.ContainsFunc(p.command, func(word string) bool { return strings.Contains(word, name) })
+func (r *resending) spells(name string) bool {
+	return filepath.IsLocal(name) && strings.Contains(name, "/") && slices.ContainsFunc(r.command, func(word string) bool { return strings.Contains(word, name) })
 }
 
 // namesAlone reports whether the command has a path that starts with a name.
-func (p placer) namesAlone(name string) bool {
+func (r *resending) namesAlone(name string) bool {
 	alone := regexp.MustCompile(`(^|[^\w./-])(\./)?` + regexp.QuoteMeta(strings.ToValidUTF8(name, "?")) + `($|[^\w.-])`)
-	return slices.ContainsFunc(p.command, alone.MatchString)
+	return slices.ContainsFunc(r.command, alone.MatchString)
 }

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -98,57 +100,26 @@ func (s *sentFiles) contents(name string, dated bool) string {
 	return text.String()
 }
 
-// A resending is new files, each under its name among those that a task has.
-type resending struct {
-	*sentFiles
-	files []File
-	notes []string
-}
-
 // resend names files for a retry of a task, or for a merge of it that has a command.
 func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []string) (*resending, error) {
 	sent, err := c.readSent(ctx, task)
 	if err != nil {
 		return nil, err
 	}
-	program := sent.spec.GetProgram()
-	p := placer{sentFiles: sent, command: merge}
-	if merge == nil {
-		p.command, p.condor = slices.Concat(program.GetCommand(), program.GetMerge()), slices.Contains(program.GetCommand(), condor.RunnerPath)
+	command := merge
+	if program := sent.spec.GetProgram(); merge == nil {
+		command = slices.Concat(program.GetCommand(), program.GetMerge())
 	}
-	if merge == nil && !p.condor && sent.spec.GetCount() == 0 && len(sent.spec.GetDatasets()) == 0 {
+	if merge == nil && !slices.Contains(command, condor.RunnerPath) && sent.spec.GetCount() == 0 && len(sent.spec.GetDatasets()) == 0 {
 		args, err := c.argsSpelling(ctx, task, send)
 		if err != nil {
 			return nil, err
 		}
-		p.command = append(p.command, args...)
+		command = append(command, args...)
 	}
-	return p.resending(send)
-}
-
-// resending gives each new file its names.
-func (p placer) resending(send []File) (_ *resending, err error) {
-	r := &resending{sentFiles: p.sentFiles}
-	var unnamed []File
-	for _, f := range send {
-		names, named := []string{f.name()}, f.Name != ""
-		if !named {
-			if names, err = p.placeAmong(f.Path, send); err != nil {
-				return nil, invalid(err)
-			}
-		}
-		for _, name := range names {
-			f.Name = name
-			r.files, r.notes = append(r.files, f), append(r.notes, r.describe(f))
-			if !named {
-				unnamed = append(unnamed, f)
-			}
-		}
-	}
-	for _, f := range unnamed {
-		if err := r.checkCopies(f, p.spells); err != nil {
-			return nil, invalid(err)
-		}
+	r, err := newResending(sent, command, send)
+	if err != nil {
+		return nil, invalid(err)
 	}
 	return r, nil
 }
@@ -178,60 +149,130 @@ func (c *Client) argsSpelling(ctx context.Context, task uint64, send []File) (ar
 	return args, nil
 }
 
-func (r *resending) describe(f File) string {
-	switch {
-	case f.Name == ".":
-		return fmt.Sprintf("What is in %s replaces whatever has the same names.", f.Path)
-	case r.has(f.Name):
-		return fmt.Sprintf("%s replaces %s.", f.Path, strings.TrimPrefix(f.Name, condor.HereDir))
+// sent lists the new files and folders. One that tess has named is left out if it arrives with another.
+func (r *resending) sent() (files []File) {
+	for _, name := range slices.Sorted(maps.Keys(r.files)) {
+		if f := r.files[name]; r.named[name] || name == "." || r.rootOf(name) == name || r.comesFrom(name) != physical(f.Path) {
+			files = append(files, f)
+		}
 	}
-	return fmt.Sprintf("%s is new, and arrives as %s.", f.Path, strings.TrimPrefix(f.Name, condor.HereDir))
+	return files
+}
+
+// comesFrom returns the path, with no link in it, from which a name that is replaced will be read.
+func (r *resending) comesFrom(name string) string {
+	root := r.rootOf(name)
+	rest, _ := filepath.Rel(root, name)
+	return physical(localpath.From(r.files[root].Path, rest))
+}
+
+// roots lists the task's outermost folders that stay what they are, so that a new link may lead into them.
+// One that is a link here and is sent again may arrive as such.
+func (r *resending) roots() (roots []File) {
+	for _, o := range r.origins.all {
+		outermost := r.origins.folders[o.real] != nil && !isInput(o.name) && !slices.Contains(r.origins.names(o.real), o.name)
+		if outermost && (!r.replaces(o.name) || o.slot == o.real && r.comesFrom(o.name) == o.real) {
+			roots = append(roots, File{Path: o.real, Name: o.name})
+		}
+	}
+	return roots
+}
+
+func (r *resending) describe() (notes []string) {
+	const most = 20
+	files := r.sent()
+	for _, f := range files[:min(len(files), most)] {
+		switch name := strings.TrimPrefix(f.name(), condor.HereDir); {
+		case name == ".":
+			notes = append(notes, fmt.Sprintf("What is in %s replaces whatever has the same names.", f.Path))
+		case r.has(f.name()):
+			notes = append(notes, fmt.Sprintf("%s replaces %s.", f.Path, name))
+		default:
+			notes = append(notes, fmt.Sprintf("%s is new, and arrives as %s.", f.Path, name))
+		}
+	}
+	if len(files) > most {
+		notes = append(notes, fmt.Sprintf("So do %d more.", len(files)-most))
+	}
+	return notes
+}
+
+// incoming lists the new files. What their links lead to is sent again too, wherever the task has it.
+func (r *resending) incoming(imagePath string) (*attachments, error) {
+	for {
+		l, err := gatherOver(tree{earlier: r.entries, roots: r.roots(), inFolder: r.links}, r.sent(), imagePath)
+		if err != nil {
+			return nil, err
+		}
+		before := len(r.files)
+		for _, e := range l.bundle.sorted() {
+			if _, err := os.Readlink(e.Local); err != nil || physical(e.Local) == "" {
+				continue
+			}
+			real := physical(e.Local)
+			r.refresh(real)
+			for _, name := range r.origins.names(real) {
+				if e.GetTarget() != nil && !r.replaces(name) {
+					r.files[name] = File{Path: real, Name: name}
+				}
+			}
+		}
+		if len(r.files) == before {
+			r.notes = r.describe()
+			return l, cmp.Or(r.checkFolders(), r.checkCopies(l.bundle))
+		}
+	}
 }
 
 // gather lists the new files, and the task's that they leave as they were.
 func (r *resending) gather(imagePath string) (*attachments, error) {
-	if err := r.checkFolders(); err != nil {
-		return nil, invalid(err)
-	}
-	l, err := gatherOver(r.entries, r.files, imagePath)
+	l, err := r.incoming(imagePath)
 	if err != nil {
 		return nil, invalid(err)
 	}
-	if l.bundle == nil {
-		l.bundle = &tree{entries: map[string]entry{}}
-	}
-	if err := r.checkLinkedFolders(l.bundle); err != nil {
-		return nil, invalid(err)
-	}
-	l.base = r.base
-	kept := maps.Clone(r.loose)
+	r.keepRest(l)
+	return l, nil
+}
+
+// keepRest adds to new files those of the task's that they do not cover.
+func (s *sentFiles) keepRest(l *attachments) {
+	l.base, l.bundle.earlier = s.base, s.entries
+	kept := maps.Clone(s.loose)
 	maps.DeleteFunc(kept, func(name string, _ entry) bool { return l.bundle.covers(name) })
 	for name, e := range kept {
 		l.bundle.entries[name], l.bundle.bytes = e, l.bundle.bytes+e.size
 	}
-	return l, nil
 }
 
 // retryWith sends a retry with new files, and then passes those on to the merges that wait for its task.
 func (c *Client) retryWith(ctx context.Context, req *api.ControlRequest, r *resending) (*api.ControlResponse, error) {
-	local, err := r.gather("")
+	local, err := r.incoming("")
 	if err != nil {
-		return nil, err
+		return nil, invalid(err)
 	}
+	if err := r.checkMapped(local.bundle); err != nil {
+		return nil, invalid(err)
+	}
+	return c.layOver(ctx, req, r.sentFiles, local.bundle, r.notes)
+}
+
+func (c *Client) layOver(ctx context.Context, req *api.ControlRequest, sent *sentFiles, incoming *tree, notes []string) (_ *api.ControlResponse, err error) {
+	local := &attachments{bundle: incoming.clone()}
+	sent.keepRest(local)
 	// A retry has its task's readers, who need not be the caller's.
-	sender := &sending{Client: c, private: r.spec.GetPrivate(), afresh: true}
+	sender := &sending{Client: c, private: sent.spec.GetPrivate(), afresh: true}
 	defer sender.giveBack(ctx)
 	if req.Bundle, _, err = sender.send(ctx, local, ""); err != nil {
 		return nil, err
 	}
-	req.LaidOver = &r.object
+	req.LaidOver = &sent.object
 	resp, err := c.control(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	c.note(r.notes...)
+	c.note(notes...)
 	for _, merge := range resp.GetMerges() {
-		passed, err := c.passOn(ctx, r, resp.GetRetryTask(), merge)
+		passed, err := c.passOn(ctx, sent, incoming.clone(), resp.GetRetryTask(), merge)
 		resp.Warnings = append(resp.Warnings, passed.GetWarnings()...)
 		if err != nil {
 			resp.Warnings = append(resp.Warnings, fmt.Sprintf("merge %d may lack the new files, and will then fail when it starts: %s", merge, message(err)))
@@ -241,46 +282,41 @@ func (c *Client) retryWith(ctx context.Context, req *api.ControlRequest, r *rese
 }
 
 // passOn gives a waiting merge those of a retry's files of which it has no version of its own.
-func (c *Client) passOn(ctx context.Context, from *resending, retry, merge uint64) (*api.ControlResponse, error) {
+func (c *Client) passOn(ctx context.Context, from *sentFiles, incoming *tree, retry, merge uint64) (*api.ControlResponse, error) {
 	sent, err := c.readSent(ctx, merge)
 	if err != nil {
 		return nil, err
 	}
-	files, err := from.spread(sent)
+	own, err := sent.dropOwn(from, incoming)
 	if err != nil {
 		return nil, err
 	}
-	r := &resending{sentFiles: sent, notes: []string{fmt.Sprintf("Merge %d, which waits, gets the new files too.", merge)}}
-	for _, f := range files {
-		switch {
-		case sent.contents(f.Name, false) == from.contents(f.Name, false):
-			r.files = append(r.files, f)
-		case sent.isFolder(f.Name):
-			return nil, fmt.Errorf("it has files of its own in %s", f.Name)
-		default:
-			r.notes = append(r.notes, fmt.Sprintf("Merge %d keeps its own %s.", merge, f.Name))
-		}
+	notes := []string{fmt.Sprintf("Merge %d, which waits, gets the new files too.", merge)}
+	for _, name := range own {
+		notes = append(notes, fmt.Sprintf("Merge %d keeps its own %s.", merge, name))
 	}
-	return c.retryWith(ctx, &api.ControlRequest{Action: "retry", Task: merge, Follows: retry}, r)
+	return c.layOver(ctx, &api.ControlRequest{Action: "retry", Task: merge, Follows: retry}, sent, incoming, notes)
 }
 
-// spread replaces each folder whose contents arrive at the top with those contents, less the links that a merge has as they are.
-func (r *resending) spread(merge *sentFiles) (named []File, _ error) {
-	for _, f := range r.files {
-		if f.Name != "." {
-			named = append(named, f)
+// dropOwn takes out of a task's new files those in whose place this merge was sent its own, and lists them.
+func (s *sentFiles) dropOwn(task *sentFiles, incoming *tree) (own []string, _ error) {
+	for _, e := range incoming.sorted() {
+		name := e.Path()
+		if incoming.has(path.Dir(name)) {
+			continue
+		} else if above := s.blocks(name); above != "" {
+			return nil, fmt.Errorf("it has its own %s, which is no folder", above)
+		} else if s.contents(name, false) == task.contents(name, false) {
 			continue
 		}
-		children, err := os.ReadDir(f.Path)
-		if err != nil {
-			return nil, err
+		// Without an origin it may be a copy that an older tess made of the task's link.
+		if s.isFolder(name) && (task.isFolder(name) || s.entries[name].GetOrigin() == nil) {
+			return nil, fmt.Errorf("it has files of its own in %s", name)
 		}
-		for _, child := range children {
-			local := localpath.From(f.Path, child.Name())
-			if target, err := os.Readlink(local); err != nil || target != string(merge.entries[child.Name()].GetTarget()) {
-				named = append(named, File{Path: local, Name: child.Name()})
-			}
-		}
+		own = append(own, name)
 	}
-	return named, nil
+	for _, name := range own {
+		maps.DeleteFunc(incoming.entries, func(other string, _ entry) bool { return strings.HasPrefix(other+"/", name+"/") })
+	}
+	return own, nil
 }

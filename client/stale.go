@@ -3,187 +3,84 @@ package client
 import (
 	"fmt"
 	"maps"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"example.org/tess/internal/data/filetree"
-	"example.org/tess/internal/platform/localpath"
-	"example.org/tess/internal/syntax/condor"
 )
-
-// replaces reports whether a name is, or lies in, one of the new files and folders.
-func (r *resending) replaces(name string) bool {
-	return slices.ContainsFunc(r.files, func(f File) bool {
-		if f.Name == "." {
-			first, _, _ := strings.Cut(name, "/")
-			_, err := os.Lstat(localpath.From(f.Path, first))
-			return err == nil
-		}
-		return strings.HasPrefix(name+"/", f.Name+"/")
-	})
-}
 
 // checkFolders refuses a new file that would turn one of the task's links or files into a folder, and so hide what a link leads to.
 func (r *resending) checkFolders() error {
-	for _, f := range r.files {
-		for folder := path.Dir(f.Name); folder != "." && folder != "/"; folder = path.Dir(folder) {
-			if !r.has(folder) || r.isFolder(folder) || r.replaces(folder) {
-				continue
-			}
-			if target := string(r.entries[folder].GetTarget()); target != "" {
-				return fmt.Errorf("the task has %s as a link to %s: say where %s belongs, as in --send-as %s=%[3]s",
-					folder, target, f.Path, path.Join(path.Dir(folder), target, f.Name[len(folder):]))
-			}
-			return fmt.Errorf("the task has %s as a file, so it cannot hold %s: send the whole folder", folder, f.Path)
+	for name, f := range r.files {
+		if above := r.blocks(name); above != "" && !r.replaces(above) {
+			return fmt.Errorf("the task has %s as a file or a link, so it cannot hold %s: send the whole folder", above, f.Path)
 		}
 	}
 	return nil
 }
 
-// checkLinkedFolders refuses a new link to one of the task's folders that stays, if the jobs would not find there what is here.
-func (r *resending) checkLinkedFolders(incoming *tree) error {
-	both := overlay{r.entries, incoming}
-	for _, link := range incoming.sorted() {
-		if link.GetTarget() == nil {
-			continue
-		}
-		name, end := both.resolve(link.Path())
-		if end.GetKind() == filetree.Entry_KIND_FOLDER && !incoming.covers(name) && !r.isAsHere(both, link.Path(), link.Local, map[[2]string]bool{}) {
-			return fmt.Errorf("%s is a link to the task's %s, which has changed too: add --send-as %[2]s=%s", link.Local, name, physical(link.Local))
+// blocks returns the file or link that stands where a name needs a folder, if any does.
+func (s *sentFiles) blocks(name string) string {
+	for above := path.Dir(name); above != "." && above != "/"; above = path.Dir(above) {
+		if s.has(above) && !s.isFolder(above) {
+			return above
 		}
 	}
-	return nil
+	return ""
 }
 
-// isAsHere reports whether a job finds under a name what a local path leads to.
-func (r *resending) isAsHere(both overlay, name, local string, seen map[[2]string]bool) bool {
-	there := string(both.at(name).GetTarget())
-	name, e := both.resolve(name)
-	info, err := os.Stat(local)
-	pair := [2]string{name, physical(local)}
-	switch here, _ := os.Readlink(local); {
-	case err != nil || path.IsAbs(name): // only the grid's machines can tell where it leads
-		return here != "" && here == there
-	case seen[pair]:
-		return true
-	case e == nil || info.IsDir() != (e.GetKind() == filetree.Entry_KIND_FOLDER):
-		return false
-	case !info.IsDir():
-		return both.incoming.has(name) || r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
+// checkCopies refuses a changed file if the jobs may go on reading its old version under another name. Such a copy has the same origin.
+// If its own is not known here, it has the old contents and date, or else a name in which that of a new file ends.
+func (r *resending) checkCopies(incoming *tree) error {
+	stays := func(name string) bool {
+		return r.has(name) && r.entries[name].IsFile() && r.sees(name) && !incoming.covers(name)
 	}
-	seen[pair] = true
-	for other := range r.entries {
-		if path.Dir(other) == name && !both.incoming.covers(other) {
-			if _, err := os.Lstat(localpath.From(local, path.Base(other))); err != nil {
-				return false
-			}
-		}
-	}
-	children, err := os.ReadDir(local)
-	return err == nil && !slices.ContainsFunc(children, func(child os.DirEntry) bool {
-		return child.Name() != "__pycache__" && !r.isAsHere(both, path.Join(name, child.Name()), localpath.From(local, child.Name()), seen)
-	})
-}
-
-// An overlay is the files that a job would get.
-type overlay struct {
-	earlier  map[string]*filetree.Entry
-	incoming *tree
-}
-
-func (o overlay) at(name string) *filetree.Entry {
-	if o.incoming.covers(name) {
-		return o.incoming.entries[name].Entry
-	}
-	return o.earlier[name]
-}
-
-// resolve follows the links in a name. It returns no entry if there is none, and an absolute name for one that leads out.
-func (o overlay) resolve(name string) (at string, _ *filetree.Entry) {
-	for hops := 0; name != "" && hops < 40; {
-		var first string
-		first, name, _ = strings.Cut(name, "/")
-		next := path.Join(at, first)
-		switch target := string(o.at(next).GetTarget()); {
-		case target == "":
-			at = next
-		case path.IsAbs(target):
-			return target, nil
-		default:
-			name, hops = target+"/"+name, hops+1
-		}
-	}
-	return at, o.at(at)
-}
-
-// checkCopies refuses a new file or folder if the task may have been sent one of its changed files under another name too,
-// which the jobs would go on reading. That is so unless the other has a local source of its own. It is so in any case
-// if the command spells out a longer path to it, since a submission sends such a path under both names.
-func (r *resending) checkCopies(f File, spelt func(name string) bool) error {
-	incoming := &tree{limits: sendLimits(), links: keepInnerLinks}
-	if err := incoming.addAll([]File{f}); err != nil {
-		return err
-	}
-	left := map[string][]string{} // the files that stay, by contents and date
+	alike := map[string][]string{} // by origin, or else by contents
 	for _, name := range slices.Sorted(maps.Keys(r.entries)) {
-		if r.entries[name].IsFile() && !r.replaces(name) {
-			key := r.contents(name, true)
-			left[key] = append(left[key], name)
+		if key := string(r.entries[name].GetOrigin()); stays(name) {
+			if !r.origins.found[name] {
+				key = r.contents(name, true)
+			}
+			alike[key] = append(alike[key], name)
 		}
 	}
 	for _, e := range incoming.sorted() {
-		if !e.IsFile() {
+		root := r.rootOf(e.Path())
+		if !e.IsFile() || r.named[root] {
 			continue
 		}
-		name := e.Path()
-		first, _, _ := strings.Cut(name, "/")
-		for _, other := range r.formerCopies(e, left) {
-			above, longer := strings.CutSuffix(other, "/"+name)
-			if longer && spelt(above+"/"+first) || !r.hasOwnSource(other, e.Local) {
+		copies := slices.Concat(alike[string(r.entries[e.Path()].GetOrigin())], alike[r.contents(e.Path(), true)])
+		for _, end, more := strings.Cut(e.Path(), "/"); more && !r.has(e.Path()); _, end, more = strings.Cut(end, "/") {
+			if stays(end) && !r.origins.found[end] {
+				copies = append(copies, end)
+			}
+		}
+		for _, other := range copies {
+			if !e.isAs(r.entries[other]) {
 				return fmt.Errorf("the task's %s may be a copy of %s: add --send-as %[1]s=%[3]s to replace it too, or give --send-as %[4]s=%[5]s to leave it",
-					other, name, e.Local, f.Name, f.Path)
+					other, e.Path(), e.Local, root, r.files[root].Path)
 			}
 		}
 	}
 	return nil
 }
 
-// formerCopies lists the files among those that stay which may be earlier versions of a new one: those with the contents and date
-// of what it replaces, or if it replaces no file, those under an end of its name.
-func (r *resending) formerCopies(e entry, left map[string][]string) (names []string) {
-	old := e.Path()
-	for hops := 0; r.entries[old].GetTarget() != nil && hops < 40; hops++ {
-		old = path.Join(path.Dir(old), string(r.entries[old].GetTarget()))
+// checkMapped refuses new Python code for a task of tess.map, whose jobs would not run it.
+func (r *resending) checkMapped(incoming *tree) error {
+	if !slices.ContainsFunc(r.command, func(word string) bool { return strings.Contains(word, "tess-map.pyz") }) {
+		return nil
 	}
-	if r.has(old) && r.entries[old].IsFile() {
-		names = left[r.contents(old, true)]
-	} else {
-		for _, end, found := strings.Cut(e.Path(), "/"); found; _, end, found = strings.Cut(end, "/") {
-			if r.has(end) && r.entries[end].IsFile() && !r.replaces(end) {
-				names = append(names, end)
-			}
+	for _, e := range incoming.sorted() {
+		if strings.HasSuffix(e.Path(), ".py") && !e.isAs(r.entries[e.Path()]) {
+			return fmt.Errorf("this task is one of tess.map, which took its code and values together from the session that called it, "+
+				"so a new %s would not be run: call tess.map again", e.Path())
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return r.isAsSent(name, e.size, e.ModifiedNs) })
+	return nil
 }
 
-// isAsSent reports whether a local file is a sent one. Only its size and date tell.
-func (r *resending) isAsSent(name string, size, modifiedNs int64) bool {
-	return size == r.entries[name].Size() && modifiedNs == r.entries[name].GetModifiedNs()
-}
-
-// hasOwnSource reports whether a sent file lies unchanged under its name in the working folder, or in one above another file.
-func (r *resending) hasOwnSource(name, other string) bool {
-	local := strings.TrimPrefix(strings.TrimPrefix(name, condor.HereDir), condor.RootDir)
-	folders := []string{"."}
-	for folder, _ := localpath.Abs(other); filepath.Dir(folder) != folder; folders = append(folders, folder) {
-		folder = filepath.Dir(folder)
-	}
-	return slices.ContainsFunc(folders, func(folder string) bool {
-		info, err := os.Stat(filepath.Join(folder, local))
-		return err == nil && r.isAsSent(name, info.Size(), info.ModTime().UnixNano())
-	})
+// isAs reports whether a local file is a sent one. Only its size and date tell.
+func (e entry) isAs(sent *filetree.Entry) bool {
+	return sent != nil && sent.Size() == e.size && sent.GetModifiedNs() == e.ModifiedNs
 }

@@ -16,9 +16,10 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/platform/localpath"
-	"example.org/tess/internal/syntax/condor"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -45,10 +46,11 @@ type tree struct {
 	bytes   int64
 	limits  filetree.Limits
 	links   linkRule
-	roots   []File   // the file that is being added, and the links in it that have been followed to here
+	roots   []File   // the task's folders, the file that is being added, and the links in it that have been followed to here
 	skip    []string // local paths that are left out of their folders
 
-	earlier map[string]*filetree.Entry // the task's files, if these are laid over them
+	earlier  map[string]*filetree.Entry // the task's files, if these are laid over them
+	inFolder map[string]bool            // names that are sent as they would be with their folders, so that links stay links
 }
 
 type entry struct {
@@ -97,6 +99,7 @@ const (
 
 func (t *tree) addAll(files []File) error {
 	t.entries = map[string]entry{}
+	earlier := slices.Clip(t.roots)
 	// A folder goes before what is named inside it, since it says which of that are links.
 	files = slices.SortedStableFunc(slices.Values(files), func(a, b File) int { return cmp.Compare(depth(a.name()), depth(b.name())) })
 	for _, f := range files {
@@ -109,8 +112,11 @@ func (t *tree) addAll(files []File) error {
 			err = errors.New("a path to send is empty: is a variable not set?")
 		} else if f.Path == "" {
 			err = t.put(dataEntry(name, true, f.Data, undated()))
+		} else if info, missing := os.Lstat(f.Path); t.inFolder[name] && missing == nil {
+			t.roots = append(earlier, File{Path: filepath.Dir(localpath.Clean(f.Path)), Name: path.Dir(name)})
+			err = t.addChild(localpath.Clean(f.Path), name, info.Mode().Type(), nil)
 		} else if !t.hasBehindLink(f) {
-			t.roots = []File{f}
+			t.roots = append(earlier, f)
 			err = t.follow(f.Path, name, nil)
 		}
 		if missing, ok := errors.AsType[*fs.PathError](err); ok {
@@ -169,35 +175,37 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 		if slices.Contains(t.skip, childLocal) || old.GetTarget() != nil && localpath.Clean(old.Local) == localpath.Clean(childLocal) {
 			continue
 		}
-		if target := t.keptLink(childLocal, name, children[i]); target != "" {
-			e := newEntry(childName, filetree.Entry_KIND_LINK, childLocal)
-			e.Target = []byte(target)
-			err = t.put(e)
-		} else {
-			roots := t.roots
-			if children[i].Type() == fs.ModeSymlink {
-				t.roots = append(t.roots, File{Path: childLocal, Name: childName})
-			}
-			err = t.follow(childLocal, childName, append(above, info))
-			t.roots = roots
-		}
+		err = t.addChild(childLocal, childName, children[i].Type(), append(above, info))
 	}
 	return err
 }
 
-// isInput reports whether a name is among the inputs of a submit file. Each job gets only some of those, so a link's target may stay behind.
-func isInput(name string) bool { return strings.HasPrefix(name, path.Dir(condor.RunnerPath)+"/") }
+// addChild adds an entry of a folder.
+func (t *tree) addChild(local, name string, kind fs.FileMode, above []fs.FileInfo) error {
+	if kind != fs.ModeSymlink {
+		return t.follow(local, name, above)
+	}
+	if target := t.keptLink(local, name); target != "" {
+		e := newEntry(name, filetree.Entry_KIND_LINK, local)
+		e.Target = []byte(target)
+		return t.put(e)
+	}
+	roots := t.roots
+	t.roots = append(t.roots, File{Path: local, Name: name})
+	defer func() { t.roots = roots }()
+	return t.follow(local, name, above)
+}
 
 // keptLink returns the target of a link that is sent as a link, or "". An inner link points into the
 // folder that is sent, as lib.so does to lib.so.1, so it arrives with its target. One that leads
 // nowhere here, or into CVMFS, is meant for what the grid's machines have.
-func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
-	if e.Type() != fs.ModeSymlink || t.links == keepNoLinks {
+func (t *tree) keptLink(local, name string) string {
+	if t.links == keepNoLinks {
 		return ""
 	}
 	target, _ := os.Readlink(local)
 	_, err := os.Stat(local)
-	was := t.earlier[path.Join(folder, e.Name())]
+	was, folder := t.earlier[name], path.Dir(name)
 	switch {
 	case t.links == keepAllLinks || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/"):
 		return target
@@ -206,26 +214,7 @@ func (t *tree) keptLink(local, folder string, e fs.DirEntry) string {
 	case filepath.IsLocal(target):
 		return target
 	}
-	return cmp.Or(t.wayWithin(local, folder, target), t.wayToEarlier(local, folder, target))
-}
-
-// wayToEarlier is wayWithin for a link that leads out of a part which is sent again, to the rest of the folder that the task has.
-func (t *tree) wayToEarlier(local, folder, target string) string {
-	name := path.Join(folder, filepath.Base(local))
-	abs, _ := localpath.Abs(local)
-	if was := t.earlier[name]; was.GetTarget() == nil && (was != nil || !strings.HasSuffix(abs, "/"+name)) {
-		return ""
-	}
-	top, _, _ := strings.Cut(name, "/")
-	direct, _ := filepath.Rel(physical(filepath.Dir(local)), physical(local))
-	for _, way := range []string{target, direct} {
-		to := path.Join(folder, way)
-		if !path.IsAbs(way) && t.earlier[to] != nil && !strings.HasPrefix(name, to+"/") &&
-			(strings.HasPrefix(to, top+"/") || way == string(t.earlier[name].GetTarget())) {
-			return way
-		}
-	}
-	return ""
+	return t.wayWithin(local, folder, target)
 }
 
 // wayWithin returns a relative target for a link that arrives in a folder, if it leads to something that is sent with it.
@@ -277,6 +266,17 @@ func (t *tree) put(e entry) error {
 	return nil
 }
 
+// clone returns a copy that can be scanned by itself.
+func (t *tree) clone() *tree {
+	copied := *t
+	copied.entries = map[string]entry{}
+	for name, e := range t.entries {
+		e.Entry = proto.CloneOf(e.Entry)
+		copied.entries[name] = e
+	}
+	return &copied
+}
+
 func (t *tree) has(name string) bool { return t.entries[name].Entry != nil }
 
 func (t *tree) sorted() (entries []entry) {
@@ -292,7 +292,9 @@ func (t *tree) sources() ([]filetree.Source, error) {
 	for name := range t.entries {
 		dir := path.Dir(name)
 		for ; dir != "." && !all.has(dir); dir = path.Dir(dir) {
-			all.entries[dir] = newEntry(dir, filetree.Entry_KIND_FOLDER, "")
+			implied := newEntry(dir, filetree.Entry_KIND_FOLDER, "")
+			implied.Origin, implied.SameAs = t.earlier[dir].GetOrigin(), t.earlier[dir].GetSameAs()
+			all.entries[dir] = implied
 		}
 		if dir != "." && !all.entries[dir].isFolder() {
 			return nil, fmt.Errorf("cannot send %s, since %s arrives as a file or a link: send the one or the other", name, dir)

@@ -6,6 +6,8 @@
 
 **Cause.** The merge has a folder where the task has a link, so it seems to have files of its own there.
 
-**Open.** Leaving such a folder alone was tried. It cannot be told from the copy that an earlier retry left, and then a merge committed with old files (2151).
+**Tried.** Leaving such a folder alone was tried. It cannot be told from the copy that an earlier retry left, and then a merge committed with old files (2151).
 
-**Test.** `known-issues/2226-merge-fails-over-its-own-link.py`.
+**Fix.** A merge that is sent a link of the task's keeps it as a link, and a waiting merge gets a retry's entries as they are, so no copy is left that could pass for its own. See [sending files again](../sending-again.md).
+
+**Test.** `client.TestAWaitingMergeTakesWhatItHasNoVersionOf`.

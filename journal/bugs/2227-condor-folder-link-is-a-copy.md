@@ -6,6 +6,8 @@
 
 **Cause.** Each job gets only some of the inputs, from one shared tree.
 
-**Open.** Keeping the link was tried. It dangled in jobs that transfer only the inner folder, which committed without its files (2032, 2143, 2232). A fix must choose between link and copy for each job. Refusing the link would stop jobs that only read through it.
+**Tried.** Keeping the link was tried. It dangled in jobs that transfer only the inner folder, which committed without its files (2032, 2143, 2232). A fix must choose between link and copy for each job. Refusing the link would stop jobs that only read through it.
 
-**Test.** `known-issues/2227-condor-folder-link-is-a-copy.py`.
+**Fix.** The bundle still holds the copy, and lists it. The runner makes it a link again in each job that has the target. See [sending files again](../sending-again.md).
+
+**Test.** `client.TestAJobOfASubmitFileGetsALinkOnlyWithItsTarget`.

@@ -9,11 +9,12 @@
 package filetree
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -129,12 +130,15 @@ func (x *Index) GetEntries() []*Entry {
 }
 
 type Entry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // a clean relative path
-	Kind          Entry_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=tess.filetree.v1.Entry_Kind" json:"kind,omitempty"`
-	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`                            // of a link
-	ModifiedNs    int64                  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"` // of a file
-	Chunks        []*Chunk               `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // a clean relative path
+	Kind       Entry_Kind             `protobuf:"varint,2,opt,name=kind,proto3,enum=tess.filetree.v1.Entry_Kind" json:"kind,omitempty"`
+	Target     []byte                 `protobuf:"bytes,3,opt,name=target,proto3" json:"target,omitempty"`                            // of a link
+	ModifiedNs int64                  `protobuf:"varint,4,opt,name=modified_ns,json=modifiedNs,proto3" json:"modified_ns,omitempty"` // of a file
+	Chunks     []*Chunk               `protobuf:"bytes,5,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	// These are for the client that sends files again.
+	Origin        []byte `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`               // the sender's full path to it
+	SameAs        []byte `protobuf:"bytes,7,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"` // the folder of which this is a copy, in place of a link
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +204,20 @@ func (x *Entry) GetModifiedNs() int64 {
 func (x *Entry) GetChunks() []*Chunk {
 	if x != nil {
 		return x.Chunks
+	}
+	return nil
+}
+
+func (x *Entry) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+func (x *Entry) GetSameAs() []byte {
+	if x != nil {
+		return x.SameAs
 	}
 	return nil
 }
@@ -341,14 +359,16 @@ const file_internal_data_filetree_index_proto_rawDesc = "" +
 	"\"internal/data/filetree/index.proto\x12\x10tess.filetree.v1\"T\n" +
 	"\x05Index\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
-	"\aentries\x18\x02 \x03(\v2\x17.tess.filetree.v1.EntryR\aentries\"\x83\x02\n" +
+	"\aentries\x18\x02 \x03(\v2\x17.tess.filetree.v1.EntryR\aentries\"\xb4\x02\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.tess.filetree.v1.Entry.KindR\x04kind\x12\x16\n" +
 	"\x06target\x18\x03 \x01(\fR\x06target\x12\x1f\n" +
 	"\vmodified_ns\x18\x04 \x01(\x03R\n" +
 	"modifiedNs\x12/\n" +
-	"\x06chunks\x18\x05 \x03(\v2\x17.tess.filetree.v1.ChunkR\x06chunks\"J\n" +
+	"\x06chunks\x18\x05 \x03(\v2\x17.tess.filetree.v1.ChunkR\x06chunks\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\fR\x06origin\x12\x17\n" +
+	"\asame_as\x18\a \x01(\fR\x06sameAs\"J\n" +
 	"\x04Kind\x12\r\n" +
 	"\tKIND_FILE\x10\x00\x12\x13\n" +
 	"\x0fKIND_EXECUTABLE\x10\x01\x12\x0f\n" +

@@ -196,7 +196,7 @@ func (d *Draft) Identity() (sum []byte, size int64) {
 func (d *Draft) Encode() (stored []byte, packs []string, err error) {
 	index, numbers := &Index{Version: version}, map[string]uint32{}
 	for _, e := range d.entries() {
-		placed := &Entry{Name: e.GetName(), Kind: e.GetKind(), Target: e.GetTarget(), ModifiedNs: e.GetModifiedNs()}
+		placed := &Entry{Name: e.GetName(), Kind: e.GetKind(), Target: e.GetTarget(), ModifiedNs: e.GetModifiedNs(), Origin: e.GetOrigin(), SameAs: e.GetSameAs()}
 		for _, c := range e.GetChunks() {
 			at := d.places[hash(c.GetHash())]
 			if _, listed := numbers[at.pack]; !listed && at.pack != "" {

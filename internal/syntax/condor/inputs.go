@@ -1,7 +1,6 @@
 package condor
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"os"
@@ -9,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 const filesPerCopy = 200
@@ -26,16 +27,16 @@ func (p *Plan) bring(job Job, inputs []string) (lines [][]string, arrivals map[s
 			}
 			p.Send[sentDir+sent], p.folders[sentDir+sent] = local, info.IsDir()
 		}
-		name, way := job.arrivesAs(input), byName
+		name := job.arrivesAs(input)
 		switch {
 		case name == "." || strings.HasSuffix(input, "/") && (!job.keepPaths || !filepath.IsLocal(input)):
-			name, way = ".", byContents
+			name = "."
 		case sources[name] == local:
 			continue
 		case sources[name] != "":
 			return nil, nil, fmt.Errorf("%s and %s would both arrive as %s: rename one, or set preserve_relative_paths", sources[name], local, name)
 		}
-		sources[name], p.ways[mark{sentDir + sent, way}] = local, true
+		sources[name] = local
 		switch last := len(lines) - 1; {
 		case p.folders[sentDir+sent] || name != path.Base(sent):
 			lines = append(lines, []string{"bring", sent, name})
@@ -86,57 +87,7 @@ func sentName(dir, local string) string {
 	return path.Join("root", local)
 }
 
-// The sent files alone do not show whether jobs get a folder, its contents, or single files from it. So an empty file
-// marks each input that is a folder or lies in one that is. Any other file arrives by its name.
-const (
-	marksDir   = ".condor/marks/"
-	marksKnown = marksDir + "known"
-
-	byName     = "name"
-	byContents = "contents"
-)
-
-type mark struct{ sent, way string }
-
-func (m mark) file() string {
-	return fmt.Sprintf("%s%s-%x", marksDir, m.way, sha256.Sum256([]byte(m.sent)))
-}
-
-func (p *Plan) addMarks() {
-	p.Data[marksKnown] = ""
-	for m := range p.ways {
-		for name := m.sent; name != "."; name = path.Dir(name) {
-			if p.folders[name] {
-				p.Data[m.file()] = ""
-				break
-			}
-		}
-	}
-}
-
-// Transfers tells how the inputs of a task reach its jobs. It reports whether the task was sent a name.
-type Transfers func(name string) bool
-
-// Known is false for a task from a release that did not record this.
-func (has Transfers) Known() bool { return has(marksKnown) }
-
-// InFolder reports whether jobs get a sent name as a part of a folder that they transfer.
-func (has Transfers) InFolder(name string) bool {
-	for name = path.Dir(name); name != "."; name = path.Dir(name) {
-		if has(mark{name, byName}.file()) || has(mark{name, byContents}.file()) {
-			return true
-		}
-	}
-	return false
-}
-
-// AtTop reports whether some job may get a sent name at the top of its directory, under its last element.
-func (has Transfers) AtTop(name string, folder bool) bool {
-	switch {
-	case !strings.HasPrefix(name, sentDir):
-		return !strings.Contains(name, "/")
-	case !has.Known():
-		return true
-	}
-	return has(mark{name, byName}.file()) || has(mark{path.Dir(name), byContents}.file()) || has(name) && !folder && !has.InFolder(name)
+// LinkLine is a line of [LinksPath]: the sent folder name is a copy of target, in place of a link to it.
+func LinkLine(name, target string) string {
+	return cmdline.Join([]string{"link", strings.TrimPrefix(name, sentDir), strings.TrimPrefix(target, sentDir)}) + "\n"
 }

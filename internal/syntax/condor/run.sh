@@ -33,13 +33,63 @@ copy() {
 }
 
 # bring SENT NAME
-bring() { copy "$_tess_own/in/$1" "./$2"; }
+bring() {
+	copy "$_tess_own/in/$1" "./$2"
+	[ -d "$_tess_own/in/$1" ] || return 0
+	_tess_folders=$((_tess_folders + 1)) _tess_name=./$2
+	[ "$2" != . ] || _tess_name=.
+	eval "_tess_sent$_tess_folders=\$1 _tess_name$_tess_folders=\$_tess_name"
+}
+_tess_folders=0
+
+# each_folder COMMAND... runs it with SENT and NAME of each folder that was brought.
+each_folder() {
+	set -- 0 "$@"
+	while [ "$1" -lt "$_tess_folders" ]; do
+		_tess_n=$(($1 + 1))
+		shift
+		set -- "$_tess_n" "$@"
+		with_folder "$@"
+	done
+}
+
+with_folder() {
+	eval "set -- \"\$@\" \"\$_tess_sent$1\" \"\$_tess_name$1\""
+	shift
+	"$@"
+}
+
+# link COPY TARGET: a folder was sent as a copy of another, in place of a link. If the job has both it gets the link, so that what it writes arrives.
+link() { [ ! -d "$_tess_own/in/$2" ] || each_folder link_in "$1" "$2"; }
+
+link_in() {
+	case $1 in "$3"/*) ;; *) return 0 ;; esac
+	_tess_copy=$4${1#"$3"} _tess_to= _tess_mixed=
+	aim "$2" "$3" "$4"
+	each_folder aim "$2"
+	each_folder mixes "$1"
+	if [ "$_tess_to" ] && [ -z "$_tess_mixed" ] && [ ! "$_tess_copy" -ef "$_tess_to" ]; then
+		rm -rf "$_tess_copy"
+		ln -s "$PWD${_tess_to#.}" "$_tess_copy"
+	fi
+}
+
+aim() { case $1/ in "$2"/*) _tess_to=${_tess_to:-$3${1#"$2"}} ;; esac; }
+
+# mixes notes whether another folder has brought something to the same place as the copy.
+mixes() {
+	case $_tess_copy/ in "$3"/*)
+		_tess_name=$2${_tess_copy#"$3"}
+		[ "$_tess_name" = "$1" ] || [ ! -e "$_tess_own/in/$_tess_name" ] || _tess_mixed=1 ;;
+	esac
+}
 
 # bring_files SENT... brings plain files to the top.
 bring_files() { (cd "$_tess_own/in" && cp -fp "$@" ../work/); }
 
 # ready PROCESS adds what --send gave every job, and describes the job. In a retry, the script has set TESS_TASK to the first task.
 ready() {
+	[ ! -f "$_tess_own/links" ] || . "$_tess_own/links"
 	printf 'ClusterId = %s\nProcId = %s\nRequestCpus = %s\n' "$TESS_TASK" "$1" "$TESS_CORES" >"$_CONDOR_JOB_AD"
 	for _tess_name in ../added/* ../added/.[!.]* ../added/..?*; do
 		if [ -e "./${_tess_name##*/}" ] && [ -e "$_tess_name" ]; then

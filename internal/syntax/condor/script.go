@@ -28,6 +28,8 @@ const (
 	// HereDir holds the inputs under their paths from where the task was submitted, and RootDir the others under their whole paths.
 	HereDir = sentDir + "here/"
 	RootDir = sentDir + "root/"
+	// LinksPath, if it is sent, lists the links among the inputs; see [LinkLine].
+	LinksPath = ".condor/links"
 	// NamelessPath is among the files of a task from the first releases, which sent inputs under numbers.
 	NamelessPath = ".condor/sent/0"
 
@@ -56,7 +58,6 @@ type Plan struct {
 	options Options
 	dir     string          // the submit directory
 	folders map[string]bool // by sent name, whether an input is one
-	ways    map[mark]bool   // how the inputs arrive
 }
 
 // Command is the task's command, to which each job adds its script.
@@ -69,7 +70,7 @@ const shell = "/bin/sh"
 func (f *File) Plan(dir string, options Options) (*Plan, error) {
 	plan := &Plan{
 		Send: map[string]string{}, Data: map[string]string{RunnerPath: runner},
-		options: options, dir: dir, folders: map[string]bool{}, ways: map[mark]bool{},
+		options: options, dir: dir, folders: map[string]bool{},
 	}
 	for i, job := range f.Jobs {
 		script, err := plan.script(job)
@@ -78,7 +79,6 @@ func (f *File) Plan(dir string, options Options) (*Plan, error) {
 		}
 		plan.Scripts = append(plan.Scripts, script)
 	}
-	plan.addMarks()
 	return plan, nil
 }
 
