@@ -6,6 +6,8 @@
 
 **Cause.** Since the fix of 2149 a variable holds whatever it is given anywhere.
 
-**Open.** Going by the order of the script was tried first. It missed branches and earlier exports, and committed wrong results (2149).
+**Tried.** Going by the order of the script was tried first. It missed branches and earlier exports, and committed wrong results (2149).
 
-**Test.** `known-issues/2228-reused-variable-is-refused.py`.
+**Settled.** No variable may be given a placeholder now, as the manual always said, so the check follows none and the refusal no longer depends on names. The script above is still refused; `python3 -m tess.stay a.py {slice}` says the same. `set -a` and reused names are accepted.
+
+**Test.** `split.TestACommandThatCannotStayUpIsRefused`.

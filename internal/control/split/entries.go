@@ -1,7 +1,6 @@
 package split
 
 import (
-	"maps"
 	"slices"
 	"strings"
 
@@ -18,8 +17,8 @@ func checkEntries(spec *api.TaskSpec) error {
 		if tree != "" {
 			placeholders = append(placeholders, "{first}", "{last}")
 		}
-		if err := cmdline.CheckStaying(p.GetCommand(), placeholders, slices.Collect(maps.Keys(p.GetEnv()))); err != nil {
-			return invalid("with --stay-up, %s: move that into the program, or leave --stay-up out", err)
+		if err := cmdline.CheckStaying(p.GetCommand(), placeholders); err != nil {
+			return invalid("with --stay-up, %s: give that to the program itself, or leave --stay-up out", err)
 		}
 	}
 	switch {

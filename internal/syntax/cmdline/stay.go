@@ -3,21 +3,17 @@ package cmdline
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
 )
 
-var exportsAll = regexp.MustCompile(`\bset\s+(-[a-z]*a|.*-o\s+allexport)`)
-
 // CheckStaying refuses a command that would do something else if its program stayed up. Such a program fills in
 // the placeholders of each step itself, in its own arguments, and ends a step without ending.
-// exported names the variables that it starts with.
-func CheckStaying(words, placeholders, exported []string) error {
+// No variable may be given a placeholder, so none has to be followed.
+func CheckStaying(words, placeholders []string) error {
 	unfilled := func(text, where string) error {
 		for _, name := range placeholders {
 			if holds(text, name) {
@@ -40,62 +36,30 @@ func CheckStaying(words, placeholders, exported []string) error {
 	if len(stays) > lastStays(file.Stmts) {
 		return errors.New("what follows tess.stay in the script does not run for each step")
 	}
-	held := variablesOf(script, file, placeholders)
-	spelt := func(node syntax.Node) string { return held.spelt(script, node) }
-	for _, name := range slices.Sorted(maps.Keys(held)) {
-		if slices.Contains(exported, name) || exportsAll.MatchString(script) {
-			return unfilled(held[name], "a variable")
-		}
-	}
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
+		case *syntax.Assign, *syntax.WordIter:
+			err = unfilled(source(script, node), "a variable")
 		case *syntax.CaseClause:
-			err = unfilled(spelt(node.Word), "a test")
-		case *syntax.CmdSubst:
-			err = unfilled(spelt(node), "what the shell works out")
-		case *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp:
-			text := spelt(node)
-			for inner := range syntax.Preorder(node) { // arithmetic needs no $
-				if word, ok := inner.(*syntax.Lit); ok {
-					text += " " + held[word.Value]
-				}
-			}
-			err = unfilled(text, "what the shell works out")
-		case *syntax.ParamExp:
-			if node.Exp != nil || node.Repl != nil || node.Slice != nil || node.Length {
-				err = unfilled(spelt(node), "what the shell works out")
-			}
+			err = unfilled(source(script, node.Word), "a test")
+		case *syntax.CmdSubst, *syntax.TestClause, *syntax.ArithmCmd, *syntax.LetClause, *syntax.ArithmExp, *syntax.ParamExp:
+			err = unfilled(source(script, node), "what the shell works out")
 		case *syntax.CallExpr:
-			var args, assigned []string
+			var args []string
 			for _, word := range node.Args {
 				args = append(args, literal(script, word))
 			}
-			for _, a := range node.Assigns {
-				assigned = append(assigned, spelt(a))
+			switch err = unfilled(settings(args), "a variable"); {
+			case err != nil || len(args) == 0 || args[0] == ":":
+			case slices.Contains([]string{"export", "readonly", "local", "set"}, args[0]):
+				err = unfilled(source(script, node), "a variable")
+			case len(stays) > 0 && !isStay(node) || slices.Contains([]string{"[", "test", "cd", "let"}, args[0]):
+				err = unfilled(source(script, node), "another command")
 			}
-			if len(args) == 0 {
-				break
-			}
-			for i := 1; i < len(args) && args[0] == "export"; i++ {
-				name, _, _ := strings.Cut(args[i], "=")
-				assigned = append(assigned, spelt(node.Args[i]), held[name])
-			}
-			err = unfilled(settings(args)+strings.Join(assigned, " "), "a variable")
-			if err == nil && (len(stays) > 0 && !isStay(node) && args[0] != ":" || slices.Contains([]string{"[", "test", "cd", "let"}, args[0])) {
-				err = unfilled(spelt(node), "another command")
-			}
-		case *syntax.DeclClause:
-			text := spelt(node)
-			for _, a := range node.Args {
-				if a.Name != nil {
-					text += " " + held[a.Name.Value]
-				}
-			}
-			err = unfilled(text, "a variable")
 		case *syntax.Redirect:
-			text := spelt(node.Word)
+			text := source(script, node.Word)
 			if node.Hdoc != nil {
-				text += " " + spelt(node.Hdoc)
+				text += " " + source(script, node.Hdoc)
 			}
 			err = unfilled(text, "a redirection")
 		}
@@ -104,42 +68,6 @@ func CheckStaying(words, placeholders, exported []string) error {
 		}
 	}
 	return nil
-}
-
-// variables has, for each of a script's own, the placeholders that it is given anywhere.
-type variables map[string]string
-
-func variablesOf(script string, file *syntax.File, placeholders []string) variables {
-	held := variables{}
-	for more := true; more; {
-		more = false
-		for node := range syntax.Preorder(file) {
-			var name *syntax.Lit
-			switch node := node.(type) {
-			case *syntax.Assign:
-				name = node.Name
-			case *syntax.WordIter:
-				name = node.Name
-			}
-			for i := 0; name != nil && i < len(placeholders); i++ {
-				if holds(held.spelt(script, node), placeholders[i]) && !holds(held[name.Value], placeholders[i]) {
-					held[name.Value], more = held[name.Value]+" "+placeholders[i], true
-				}
-			}
-		}
-	}
-	return held
-}
-
-// spelt is a node's text, with what the variables in it hold.
-func (held variables) spelt(script string, node syntax.Node) string {
-	text := source(script, node)
-	for inner := range syntax.Preorder(node) {
-		if use, ok := inner.(*syntax.ParamExp); ok && use.Param != nil {
-			text += " " + held[use.Param.Value]
-		}
-	}
-	return text
 }
 
 func holds(text, placeholder string) bool {
