@@ -59,7 +59,7 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
 		var err error
-		if plan, err = rebuild(plan, who, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+		if plan, err = rebuild(plan, who, above, mount{Source: above, Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}

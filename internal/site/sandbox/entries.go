@@ -49,7 +49,7 @@ func (h *Host) openClosed(plan []mount) ([]mount, error) {
 		if err != nil || len(names) > mostEntries || identify(m.Source).device != identify(h.dir).device {
 			return nil, fmt.Errorf("cannot show %s to jobs: they run as nobody, who may not enter it; open it with chmod o+rx", m.Source)
 		}
-		if plan, err = rebuild(plan, h.who, m.Source, mount{Target: m.Target, Own: true}, func(string) bool { return false }); err != nil {
+		if plan, err = rebuild(plan, h.who, m.Source, mount{Source: m.Source, Target: m.Target, Own: true}, func(string) bool { return false }); err != nil {
 			return nil, err
 		}
 	}

@@ -32,6 +32,7 @@ type Sandbox struct {
 	keep       map[string]bool // mount points inside scratch, and the folders above them
 	host       []mount         // what it shows of the host's files
 	bound      boundFolders
+	seen       func() Seen // since it was built
 	cgroup     cgroup
 	supervisor *os.Process
 	link       *link
@@ -222,6 +223,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 		c.destroy()
 		return nil, hostFault{err}
 	}
+	c.seen = c.Watch()
 	return c, nil
 }
 

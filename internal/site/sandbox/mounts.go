@@ -28,7 +28,7 @@ const (
 	writable                  // the same, for a sandbox's own directories
 	device                    // the same, for a device node
 	symlink                   // a link at Target that reads Source
-	hidden                    // nothing at Target, whatever the host has there
+	hidden                    // nothing at Target, whatever the host has there; see hostFolders if it has a Source
 )
 
 // mount is one entry of a sandbox's file tree.

@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"strings"
@@ -51,6 +53,9 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			return nil, nil, fmt.Errorf("make the ledger of names: %w", err)
 		}
 		opts.Ledger = ledger
+	}
+	if len(k.rebuilt) > 0 {
+		opts.Ledger = io.MultiWriter(k.rebuilt, cmp.Or(opts.Ledger, io.Discard))
 	}
 	return opts, func() {
 		mu.Lock()

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"example.org/tess/internal/site/trace"
 )
 
 const (
@@ -92,7 +94,8 @@ func (h *Host) take(t Tenant, host []mount) *Sandbox {
 
 // Release empties the sandbox and keeps it briefly for its tenant's next job.
 func (h *Host) Release(c *Sandbox) {
-	reusable := !c.broken && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
+	lacking := c.seen().Has(trace.FileFailed) // which may be of a file that a new sandbox would show
+	reusable := !c.broken && !lacking && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse--

@@ -61,10 +61,11 @@ func startCopy(args []string, attr *syscall.SysProcAttr, handed []*os.File) (*os
 // supervisor is a sandbox's first process. It starts programs and reaps what they leave.
 type supervisor struct {
 	setup
-	link   *link
-	orders chan delivery // closed when the pilot is gone
-	fence  *fence.Fence  // nil until a program needs one
-	files  unix.Rlimit   // the limit on open files that programs get
+	link    *link
+	rebuilt hostFolders
+	orders  chan delivery // closed when the pilot is gone
+	fence   *fence.Fence  // nil until a program needs one
+	files   unix.Rlimit   // the limit on open files that programs get
 }
 
 type delivery struct {
@@ -124,6 +125,9 @@ func (k *supervisor) prepare(l *link) error {
 		}
 	}
 	if k.Root != "" {
+		if k.rebuilt, err = openRebuilt(k.Plan); err != nil {
+			return err
+		}
 		if err := enterRoot(k.Root, k.Plan, k.Who); err != nil {
 			return err
 		}

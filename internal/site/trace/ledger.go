@@ -17,6 +17,11 @@ const (
 	incomplete kind = '!'
 )
 
+// Missed returns the path of a record that says that it led nowhere. A ledger is written a record at a time.
+func Missed(record []byte) (path string, missed bool) {
+	return strings.CutPrefix(strings.TrimSuffix(string(record), "\x00"), string(missing))
+}
+
 const largestLedger = 64 << 20
 
 // A ledger writes each record once.

@@ -1,0 +1,47 @@
+package sandbox
+
+import (
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/trace"
+)
+
+// A folder that is rebuilt lacks what the host adds later, while links elsewhere in the mount may already lead there.
+// So a supervisor keeps the host's own folder open, and speaks against a run that misses a name which that has.
+
+// hostFolders has those, by the paths at which they are shown. It reads the ledger of a run.
+type hostFolders map[string]*os.File
+
+// openRebuilt must be called before the host's root is dropped.
+func openRebuilt(plan []mount) (hostFolders, error) {
+	folders := hostFolders{}
+	for _, m := range plan {
+		if m.Kind != hidden || m.Source == "" {
+			continue
+		}
+		f, err := os.OpenFile(m.Source, unix.O_PATH|unix.O_DIRECTORY, 0)
+		if err != nil {
+			return nil, err
+		}
+		folders[m.Target] = f
+	}
+	return folders, nil
+}
+
+func (folders hostFolders) Write(record []byte) (int, error) {
+	path, missed := trace.Missed(record)
+	if !missed {
+		return len(record), nil
+	}
+	if places, _ := follow(path); len(places) > 0 { // what cannot be followed is the same to the host
+		at := places[len(places)-1]
+		if dir := folders[filepath.Dir(at)]; dir != nil && unix.Lstat(at, new(unix.Stat_t)) != nil &&
+			unix.Fstatat(int(dir.Fd()), filepath.Base(at), new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil {
+			raise(trace.FileFailed, "the machine made "+at+" after the job's sandbox was built")
+		}
+	}
+	return len(record), nil
+}
