@@ -16,7 +16,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -70,10 +69,11 @@ type ManifestJob struct {
 
 // GetOptions adjusts Get.
 type GetOptions struct {
-	Started  func(*api.TaskStatus) // if set, is called before anything is fetched
-	Partial  bool                  // fetch what there is of an incomplete task
-	Globs    []string              // fetch only the files that fit one of these
-	Progress func(ManifestJob)     // called for each job fetched, in job order
+	Started          func(*api.TaskStatus) // if set, is called before anything is fetched
+	Partial          bool                  // fetch what there is of an incomplete task
+	AllowEqualInputs bool                  // fetch the results though two files of one dataset had the same bytes
+	Globs            []string              // fetch only the files that fit one of these
+	Progress         func(ManifestJob)     // called for each job fetched, in job order
 }
 
 // GetResult counts what is in the folder after Get.
@@ -86,6 +86,7 @@ type GetResult struct {
 
 // Get fetches and verifies the outputs of a task's committed jobs into dir/JOB/, and then writes the
 // manifest. Unless opts.Partial, an incomplete task is an error that wraps [ErrIncomplete].
+// One that counts a file twice is an error that wraps [ErrEqualInputs].
 // A second call resumes. A folder that holds another task's outputs is refused, and so is one in which
 // files of a job's earlier result would stay.
 func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
@@ -101,10 +102,11 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	}
 	unmatched := slices.Clone(opts.Globs)
 	c.warmStores(ctx)
-	status, err := c.Status(ctx, task)
+	shown, err := c.showForGet(ctx, task, opts)
 	if err != nil {
 		return result, err
 	}
+	status := shown.GetStatus()
 	if opts.Started != nil {
 		opts.Started(status)
 	}
@@ -124,20 +126,11 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer manifest.file.Close()
-	// It is asked for beside the jobs, and needed once the first has been fetched.
 	sent, lost := map[uint64]string{}, 0
-	lineage := sync.OnceValues(func() (*api.Lineage, error) {
-		lineage, err := c.Lineage(ctx, task)
-		for _, code := range lineage.GetCode() {
-			sent[code.GetTask()] = code.GetSent()
-		}
-		return lineage, err
-	})
-	go lineage() //nolint:errcheck // it is called again below
+	for _, code := range shown.GetLineage().GetCode() {
+		sent[code.GetTask()] = code.GetSent()
+	}
 	err = c.fetchJobs(ctx, task, dir, opts.Globs, func(job ManifestJob) {
-		if _, err := lineage(); err != nil {
-			return
-		}
 		job.Sent = sent[job.MadeBy]
 		manifest.add(job)
 		if job.Files == nil {
@@ -157,15 +150,13 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 			opts.Progress(job)
 		}
 	})
-	if err == nil {
-		result.Lineage, err = lineage()
-	}
 	if err == nil && len(unmatched) > 0 && result.Jobs > 0 {
 		err = fmt.Errorf("no output of task %d matches %q", task, unmatched[0])
 	}
 	if err == nil && status.GetState() != Done { // jobs may have committed meanwhile
-		result.Lineage, err = c.Lineage(ctx, task)
+		shown, err = c.showForGet(ctx, task, opts)
 	}
+	result.Lineage = shown.GetLineage()
 	if err = cmp.Or(owner.Check(), err); err == nil {
 		err = manifest.finish(result.Lineage)
 	}

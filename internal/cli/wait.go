@@ -111,13 +111,14 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 	}
 	globs := cmd.Flags().StringArray("glob", nil, "fetch only the files whose name, last element or folder fits this `GLOB`, where ** is any depth; may repeat, or follow DIR (default all)")
 	partial := cmd.Flags().Bool("partial", false, "fetch what there is of an incomplete task, instead of exiting 1")
+	equal := cmd.Flags().Bool("allow-equal-inputs", false, "fetch the results though two files of one dataset had the same bytes, and so were both counted")
 	return onTarget(cmd, false, func(c *client.Client, t target, rest []string) error {
 		const fewResults = 20
 		var status *api.TaskStatus
 		started := func(s *api.TaskStatus) { status = s }
 		var labelled []string
 		bar, fetched := newProgress(cmd.ErrOrStderr()), 0
-		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, Globs: append(*globs, rest[1:]...), Started: started, Progress: func(job client.ManifestJob) {
+		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, AllowEqualInputs: *equal, Globs: append(*globs, rest[1:]...), Started: started, Progress: func(job client.ManifestJob) {
 			fetched++
 			bar.show(fetched, int(status.GetCommitted()), fmt.Sprintf("%d of %d jobs fetched", fetched, status.GetCommitted()))
 			if len(job.Labels) > 0 && fetched <= fewResults {
@@ -127,6 +128,8 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		bar.clear()
 		if errors.Is(err, client.ErrIncomplete) {
 			return fmt.Errorf("%w\nSee tess why %d, or add --partial to fetch what there is", err, t.task)
+		} else if errors.Is(err, client.ErrEqualInputs) {
+			return fmt.Errorf("%w\nAdd the dataset again with only one of them, or add --allow-equal-inputs if both are meant to count", err)
 		} else if err != nil {
 			return err
 		}

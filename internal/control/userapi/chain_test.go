@@ -141,7 +141,7 @@ func TestChains(t *testing.T) {
 func TestSkippingFailedSteps(t *testing.T) {
 	t.Parallel()
 	all := grid{gridtest.Start(t, gridtest.Small()), t}
-	for i, content := range []string{"0", "bad", "2", "3", "4", "bad", "6", "7"} {
+	for i, content := range []string{"0", "bad", "2", "3", "4", "bad too", "6", "7"} {
 		all.Write(all.Archive, fmt.Sprint("d/f", i), []byte(content))
 	}
 	all.Run("dataset", "add", "d", "d")
