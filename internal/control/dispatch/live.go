@@ -68,6 +68,9 @@ func (r *reconciler) live() *api.GridState {
 			region.CoresComputing, region.CoresStalled = region.CoresComputing+t.computing, region.CoresStalled+t.stalled
 		}
 	}
+	if held := r.rations.held(); held != "" {
+		state.Warnings = append(state.Warnings, held)
+	}
 	if idle := r.now - r.lastProgress; r.storesFull || idle > stuckLeases*r.lease() {
 		if cause := r.stuck(); cause != "" {
 			state.Problems = append(state.Problems, fmt.Sprintf("nothing has computed or committed for %s: %s", human(idle), cause))
@@ -136,6 +139,8 @@ func (r *reconciler) stuck() string {
 		return "the stores are full, so no job starts; free space with `tess rm`, or add a store"
 	case uploading > 0:
 		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading)
+	case len(r.attempts) == 0 && r.rations.held() != "":
+		return r.rations.held()
 	case !working:
 		return "jobs are queued, and no pilot takes work"
 	case len(r.attempts) == 0 && len(r.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():

@@ -70,6 +70,7 @@ type reconciler struct {
 	lastSweep, nextSweep, nextLent float64
 	graceUntil                     float64 // no lease runs out before this
 	storesFull                     bool
+	rations                        rations
 	storesUp                       int
 	largestObject                  int64             // that two stores could hold if they were empty; 0 is unknown
 	oversized                      map[*attempt]bool // those whose outputs were larger when last heard of
@@ -269,5 +270,6 @@ func (r *reconciler) sweep() {
 		}
 	}
 	r.sweepOversized(nodes)
+	r.sweepRations(nodes)
 	r.storesFull = full > 0 && stores-full < 2
 }

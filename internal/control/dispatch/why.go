@@ -1,9 +1,11 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -86,6 +88,12 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if r.storesFull {
 		say("the stores are full, so no job starts until an admin frees space")
 	}
+	user := p.Job.Task.Info.GetUser()
+	most, rationed := r.rations.jobs[user]
+	if rationed && most == 0 {
+		say("your jobs are held, since %s", r.rations.room.Explain(r.Queue.Storer(user).Stored))
+		return lines
+	}
 	if len(r.troubled) > 0 {
 		say("%d pilots get no work, since their disks hang or they cannot reach the stores; `tess grid` names them", len(r.troubled))
 	}
@@ -118,6 +126,8 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	case w.Fit == 0:
 		say("no pilot fits it; it waits for one that does")
 		return lines
+	case w.Capped && rationed && most < int(cmp.Or(r.settings.GetMaxRunningPerUser(), math.MaxInt32)):
+		say("only %d more of your jobs may run, since %s", most, r.rations.room.Explain(r.Queue.Storer(user).Stored))
 	case w.Capped:
 		say("you are running %d jobs, which is the most that one user may", r.settings.GetMaxRunningPerUser())
 	case w.Draining:

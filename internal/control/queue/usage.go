@@ -32,6 +32,7 @@ type spender struct {
 	by       By
 	account  *Account
 	unended  uint64 // a user's jobs
+	output   int64  // the size of a user's recent outputs. It is not stored, so no command may go by it
 	awaiting uint64 // of those, the ones that wait for other tasks
 	tasks    int    // a user's that are open
 	touched  bool
@@ -88,6 +89,7 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	useful, spent := 0.0, &Account{Attempts: 1}
 	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 		spent.Committed = 1
+		t.owner.noteOutput(a.GetStored().GetSize())
 	}
 	if Finished(a.GetOutcome()) {
 		useful = wall

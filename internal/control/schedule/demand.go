@@ -64,9 +64,9 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 		if !s.anyTakes(next, j) {
 			continue
 		}
-		if u := j.Task.Owner; s.state.Config.MaxRunning > 0 {
+		if u := j.Task.Owner; s.state.MostRunning(u) < math.MaxInt {
 			counted[u]++
-			if u.Running+counted[u] > s.state.Config.MaxRunning {
+			if u.Running+counted[u] > s.state.MostRunning(u) {
 				continue
 			}
 		}

@@ -12,7 +12,10 @@ import (
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/ration"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/syntax/units"
 )
@@ -27,6 +30,11 @@ const (
 func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reservation, error) {
 	if req.GetSize() < 0 || req.GetSize() > maxUpload {
 		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
+	}
+	if bytes, known := placement.Of(svc.Directory()).Room(svc.Receipts.Nodes()); known {
+		if room, stored := ration.Room(bytes), svc.Queue.Storer(auth.Caller(ctx).GetName()).Stored; !room.Takes(stored, req.GetSize()) {
+			return nil, record.Refuse(record.ErrTooEarly, "%s cannot be uploaded, since %s", units.Size(req.GetSize()).Human(), room.Explain(stored))
+		}
 	}
 	result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
 		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: true,

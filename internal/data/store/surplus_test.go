@@ -138,7 +138,7 @@ func TestADecisionThatComesLateTakesNoCopyThatIsCounted(t *testing.T) {
 		}
 		return holders
 	}
-	if slices.Contains(counted(), third.Name) {
+	if slices.Contains(counted(), third.Name) || len(g.client.Verify(t.Context(), third.Token(auth.Store), g.Directory().Node(third.Name), ids)) > 0 {
 		t.Error("a store answers for a copy that it has asked to drop")
 	}
 	g.wipe(keepers[0]) // so the repair must send the object to the third store again

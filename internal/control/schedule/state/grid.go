@@ -24,6 +24,7 @@ type Grid struct {
 	classList []*Class
 	Users     map[string]*User
 	UserList  []*User
+	Limits    map[string]int     // on some users' running jobs
 	Members   map[string]float64 // by group, its users that have work
 	anyone    *User              // has the seats on boards that go by rank alone
 	Version   int                // counts changes to the shapes

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -46,6 +47,7 @@ func (s *Grid) User(name, group string) *User {
 			Name: name, serial: s.Serial, priority: rand.NewPCG(s.Serial, 0).Uint64(),
 			Weight: 1, settled: s.Now, feeds: map[*Class]*feed{},
 		}
+		u.Capped = s.MostRunning(u) == 0
 		s.Users[name] = u
 		s.UserList = append(s.UserList, u)
 	}
@@ -75,6 +77,15 @@ func (u *User) seat(b *board) *Seat {
 	return u.seats[b.index]
 }
 
+// MostRunning is how many jobs u may run at once.
+func (s *Grid) MostRunning(u *User) int {
+	most := cmp.Or(s.Config.MaxRunning, math.MaxInt)
+	if limit, ok := s.Limits[u.Name]; ok {
+		return min(most, limit)
+	}
+	return most
+}
+
 // Charge brings u's usage up to now, and then changes what it has running.
 func (s *Grid) Charge(u *User, jobs, cores int) {
 	if dt := s.Now - u.settled; dt > 0 {
@@ -85,8 +96,11 @@ func (s *Grid) Charge(u *User, jobs, cores int) {
 		u.settled = s.Now
 	}
 	u.Running += jobs
+	if limit := s.Limits[u.Name]; jobs < 0 && limit > 0 { // a job that ends has used its part
+		s.Limits[u.Name]--
+	}
 	u.cores += cores
-	capped := s.Config.MaxRunning > 0 && u.Running >= s.Config.MaxRunning
+	capped := u.Running >= s.MostRunning(u)
 	if u.Capped && !capped {
 		for _, r := range s.Regions {
 			r.Stir()

@@ -1,0 +1,48 @@
+package queue
+
+import "example.org/tess/internal/control/ration"
+
+// Storer says what a user stores, and what their jobs are likely to add.
+func (q *Queue) Storer(user string) ration.User {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if who := q.spenders[spenderID{ByUser, user}]; who != nil {
+		return who.storer()
+	}
+	return ration.User{Name: user}
+}
+
+// StoredBytes is what all users store.
+func (q *Queue) StoredBytes() (total int64) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, who := range q.spenders {
+		total += who.account.GetStoredBytes()
+	}
+	return total
+}
+
+// Storers returns the users who have jobs that have not ended, in no order.
+func (q *Queue) Storers() (users []ration.User) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, who := range q.spenders {
+		if who.unended > 0 {
+			users = append(users, who.storer())
+		}
+	}
+	return users
+}
+
+func (who *spender) storer() ration.User {
+	return ration.User{Name: who.account.GetName(), Stored: who.account.GetStoredBytes(), PerJob: who.output, Unended: who.unended}
+}
+
+// noteOutput keeps a running mean, which starts from the first.
+func (who *spender) noteOutput(bytes int64) {
+	const weight = 8
+	if who.output == 0 {
+		who.output = bytes
+	}
+	who.output += (bytes - who.output) / weight
+}

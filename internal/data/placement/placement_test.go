@@ -1,0 +1,84 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func grid(copies uint32, sites ...string) *api.Directory {
+	d := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{Copies: copies}}}
+	for i, site := range sites {
+		d.Nodes = append(d.Nodes, &api.Node{Name: fmt.Sprint("s", i), Role: api.Role_ROLE_STORE, Site: site})
+	}
+	return d
+}
+
+func names(stores []*api.Node) (all []string) {
+	for _, n := range stores {
+		all = append(all, n.GetName())
+	}
+	return all
+}
+
+// If these disagreed, stores would copy and drop one object for ever.
+func TestRepairAndDroppingAgree(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for i := range 2000 {
+		sites := make([]string, 2+random.IntN(5))
+		for i := range sites {
+			sites[i] = []string{"", "a", "a", "b"}[random.IntN(4)]
+		}
+		d, object := grid(uint32(2+random.IntN(2)), sites...), fmt.Sprint("task/", i)
+		p, holders := Of(d), d.GetNodes()[:1+random.IntN(len(sites))]
+		keepers := p.Keepers(holders, object)
+		if len(keepers) != min(len(holders), p.Copies) || Apart(keepers) != Apart(holders) {
+			t.Fatalf("%v of %v keep %s", keepers, holders, object)
+		}
+		for _, n := range holders {
+			if kept := Among(keepers, n); Surplus(d, n.GetName(), names(keepers)) == kept || p.Adds(keepers, n) {
+				t.Fatalf("%v of %v keep %s, and the rules differ on %v", keepers, holders, object, n)
+			}
+		}
+	}
+}
+
+func TestOnlyOtherStoresThatStayMakeACopySurplus(t *testing.T) {
+	d := grid(0, "a", "b", "b", "c", "d")
+	d.Nodes[4].Draining = true
+	for _, keepers := range [][]string{{"s1"}, {"s1", "s1"}, {"s0", "s1"}, {"s1", "s2"}, {"s1", "s4"}, {"s1", "removed"}} {
+		if Surplus(d, "s0", keepers) {
+			t.Errorf("the copy on s0 is surplus beside %v", keepers)
+		}
+	}
+	if !Surplus(d, "s0", []string{"s1", "s3"}) || Surplus(d, "removed", []string{"s1", "s3"}) {
+		t.Error("only a store of the grid may drop a copy that two others keep")
+	}
+}
+
+func TestRoomCountsEachObjectOnSeveralStores(t *testing.T) {
+	for _, c := range []struct {
+		copies          int
+		spaces          []Space
+		room, shortfall int64
+	}{
+		{2, []Space{{600, 400}, {600, 400}, {600, 400}}, 600, 0},
+		{2, []Space{{700, 300}, {700, 300}, {700, 300}}, 450, 150},
+		{2, []Space{{1000, 9000}, {500, 500}, {500, 500}}, 1000, 100}, // the large one takes only one copy of each
+		{2, []Space{{1000, 0}, {1000, 0}, {0, 1000}}, 0, 100},
+		{2, []Space{{800, 200}, {800, 200}}, 200, 0},
+		{3, []Space{{800, 200}, {800, 200}, {800, 200}}, 200, 0},
+		{3, []Space{{750, 250}, {750, 250}, {750, 250}, {750, 250}}, 333, 100},
+	} {
+		var nodes []*api.NodeState
+		for _, s := range c.spaces {
+			nodes = append(nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: true, Status: &api.NodeStatus{UsedBytes: s.Used, FreeBytes: s.Free}})
+		}
+		p := Policy{c.copies}
+		if room, _ := p.Room(nodes); room != c.room || p.Shortfall(nodes) != c.shortfall {
+			t.Errorf("%+v: got a room of %d and a shortfall of %d", c, room, p.Shortfall(nodes))
+		}
+	}
+}
