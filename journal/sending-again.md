@@ -20,7 +20,7 @@ Recording only the roots of a submission would be smaller, but a later retry rep
 
 The plan was to demand an exact match or `--send-as`, and to delete 500 lines. But the manual promised that a path goes under its own end "wherever you run the command", and projects get moved,
 checked out again or mended from a copy. So a path that the record does not know still goes by name. That has no tie-breaks now: one end fits, or it is refused.
-The client has about 100 lines more than before, and the submit file's marks of how inputs travel, 60 lines, are gone.
+With the submit file's links, that is about 150 lines more than before, though its marks of how inputs travel are gone.
 
 ## Wrong turns
 
@@ -43,5 +43,5 @@ The link is absolute, since its two ends may arrive under any names. Links to fi
 
 ## Placeholders in variables (2228)
 
-With `--stay-up` the check followed placeholders through a script's variables, to accept `S={slice}; ./loop $S`. The manual had always said that a variable is refused. Now it is, and 60 lines went.
+With `--stay-up` the check followed placeholders through a script's variables, to accept `S={slice}; ./loop $S`. The manual had always said that a variable is refused. Now it is, and 70 lines went.
 Only new submissions are checked, so stored tasks and their retries run as before.
