@@ -8,6 +8,6 @@
 
 **Fix.** Braces are expanded first, to at most 1,024 patterns, and each must match.
 
-**Test.** `userapi.TestADatasetIsWholeOrRefused`.
+**Test.** `datasets.TestADatasetIsWholeOrRefused`.
 
 **Cost.** `*.{root,pool}` is refused where no file ends in `.pool`.

@@ -8,6 +8,6 @@
 
 **Fix.** It asks the leader whether the entry rests on one user's word. If so the read fails, and nothing is reported.
 
-**Test.** `userapi.TestAUsersWrongListIsNoFaultOfTheArchive`.
+**Test.** `datasets.TestAUsersWrongListIsNoFaultOfTheArchive`.
 
 **Cost.** A new call, `Replicas.Vouch`, for each mismatch.

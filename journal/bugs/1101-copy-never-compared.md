@@ -12,4 +12,4 @@
 
 **Cost.** Such files are hashed for up to 10 s when added again, and the rest are fetched again, once. Not measured.
 
-**Second fix.** An origin that did not answer when a list was added had no say. Now a file with no adler32 then gets a new entry, whose first read waits for that origin, as in [305](305-rotten-copy-names-hash.md). `userapi.TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach` shows it. Such files are fetched again, and their jobs wait until the origin is back or drained.
+**Second fix.** An origin that did not answer when a list was added had no say. Now a file with no adler32 then gets a new entry, whose first read waits for that origin, as in [305](305-rotten-copy-names-hash.md). `datasets.TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach` shows it. Such files are fetched again, and their jobs wait until the origin is back or drained.

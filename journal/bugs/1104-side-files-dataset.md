@@ -8,7 +8,7 @@
 
 **Fix.** In a task that names no dataset, jobs have one only if every input of the task was taken from one.
 
-**Test.** `userapi.TestListedJobsOverTheArchive`.
+**Test.** `datasets.TestListedJobsOverTheArchive`.
 
 **Cost.** Such a task's jobs get no labels from their inputs either, as in 0.5.0.
 

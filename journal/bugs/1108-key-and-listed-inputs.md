@@ -8,6 +8,6 @@
 
 **Fix.** A repeat of a task with listed inputs and no dataset always says that it has its inputs as they were.
 
-**Test.** `userapi.TestListedJobsOverTheArchive`.
+**Test.** `datasets.TestListedJobsOverTheArchive`.
 
 **Cost.** The warning comes for unchanged inputs too.

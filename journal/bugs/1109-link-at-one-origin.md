@@ -8,6 +8,6 @@
 
 **Fix.** It is left out only if all its copies have one size and one hash. Otherwise the add is refused. It says how many names do not count.
 
-**Test.** `userapi.TestALinkAtOneOriginHidesNoOtherBytes`.
+**Test.** `datasets.TestALinkAtOneOriginHidesNoOtherBytes`.
 
 **Cost.** If such copies cannot be hashed in 10 s, the user must name only one path to each file.

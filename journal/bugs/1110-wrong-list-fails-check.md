@@ -12,4 +12,4 @@
 
 **Cost.** One question to a matchmaker for each such read.
 
-**Second fix.** The job waited, and `tess why` gave no cause. A cache now tells the leader why its first 64 failing orders failed, and `tess why` repeats that for a job that lacks one of those files. `userapi.TestWhyGivesTheCauseThatAnInputWaitsFor` shows it. The job still waits, since the folder may be a disk that is away.
+**Second fix.** The job waited, and `tess why` gave no cause. A cache now tells the leader why its first 64 failing orders failed, and `tess why` repeats that for a job that lacks one of those files. `datasets.TestWhyGivesTheCauseThatAnInputWaitsFor` shows it. The job still waits, since the folder may be a disk that is away.

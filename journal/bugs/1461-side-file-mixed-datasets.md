@@ -8,6 +8,6 @@
 
 **Fix.** Jobs lose them only if the uploads tell no jobs apart: each job that reads any reads them all, beside files of the archive.
 
-**Test.** `userapi.TestASideFileMergesNoTwoDatasets`. It replaces a test that asserted the mixing.
+**Test.** `datasets.TestASideFileMergesNoTwoDatasets`. It replaces a test that asserted the mixing.
 
 **Cost.** A job with an uploaded side file is merged apart from one over the same upload without it, unless the task names its datasets.

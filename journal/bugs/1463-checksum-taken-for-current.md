@@ -8,6 +8,6 @@
 
 **Fix.** If a list has put the entry in place of one that was read, the first read waits for the other origins, checksum or not.
 
-**Test.** `userapi.TestAChecksumDoesNotShowThatAMirrorIsCurrent`.
+**Test.** `datasets.TestAChecksumDoesNotShowThatAMirrorIsCurrent`.
 
 **Cost.** Such jobs wait until the origin is back or drained. [1583](1583-unread-file-gets-old-bytes.md) made this the rule for every file.

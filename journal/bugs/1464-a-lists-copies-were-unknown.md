@@ -8,7 +8,7 @@
 
 **Fix.** With several origins, they are also asked about new files with no adler32. Those are then compared as if they had been added by path.
 
-**Test.** `userapi.TestTheCopiesOfAListsFilesHaveTheirSay`.
+**Test.** `datasets.TestTheCopiesOfAListsFilesHaveTheirSay`.
 
 **Cost.** Up to 10 s more for each 20,000 such files, and up to 10 s to compare a small dataset. Not measured.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The second fix of 1101 takes any silent origin for one that may have a newer version.
 
-**Still open.** That an origin lacked a file at the last add does not show that it lacks it now. If a new version has since been put there, the leader sees just the same, and going on would commit the old bytes. `userapi.TestAnOriginThatLackedAFileMayHaveItsNewVersion` has that case. Waiting is the lesser fault. An adler32 in the list, or a drain of the origin, avoids it.
+**Still open.** That an origin lacked a file at the last add does not show that it lacks it now. If a new version has since been put there, the leader sees just the same, and going on would commit the old bytes. `datasets.TestAnOriginThatLackedAFileMayHaveItsNewVersion` has that case. Waiting is the lesser fault. An adler32 in the list, or a drain of the origin, avoids it.
 
 **Test.** `known-issues/1467-warm-list-waits-for-stranger.py`, which is expected to fail.

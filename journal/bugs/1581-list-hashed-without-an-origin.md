@@ -8,6 +8,6 @@
 
 **Fix.** A list's new file is hashed at the add only if every origin that is not drained has answered for it. Otherwise its first read compares the copies.
 
-**Test.** `userapi.TestAListsFileGetsNoHashWhileAnOriginIsSilent`.
+**Test.** `datasets.TestAListsFileGetsNoHashWhileAnOriginIsSilent`.
 
 **Cost.** That first read needs every origin that was seen with the file. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A server's checksum excuses no other copy, so the exception and `CompareRequest.whole` are deleted. A list asks for the stamps of unread files too, so a replaced one gets a new entry.
 
-**Test.** `userapi.TestAChecksumExcusesNoOtherCopy`, `userapi.TestAListShowsThatAnUnreadFileWasReplaced`.
+**Test.** `datasets.TestAChecksumExcusesNoOtherCopy`, `datasets.TestAListShowsThatAnUnreadFileWasReplaced`.
 
 **Cost.** Availability: the first read of a file with no adler32 in the catalogue waits for each origin that has had it, even on servers that tell checksums, unless the add compared the copies.

@@ -8,6 +8,6 @@
 
 **Fix.** One question about stamps serves read and new files, so a request waits at most twice 10 s.
 
-**Test.** `userapi.TestAListAsksAboutReadAndNewFilesTogether`.
+**Test.** `datasets.TestAListAsksAboutReadAndNewFilesTogether`.
 
 **Cost.** Both kinds of file share the 10 s, so a slow mirror leaves more of them unconfirmed.

@@ -8,6 +8,6 @@
 
 **Fix.** With several origins, each add of a list asks them all about every file with no adler32.
 
-**Test.** `userapi.TestAListThatIsAddedAgainLearnsOfMoreCopies`.
+**Test.** `datasets.TestAListThatIsAddedAgainLearnsOfMoreCopies`.
 
 **Cost.** Up to 10 s for each 20,000 unread files that are added again.

@@ -8,6 +8,6 @@
 
 **Fix.** Every name that a listing or an upload saw is registered, as in 0.5.0. Those that do not count are the dataset's aliases, which are found by name and get no job. The new logged command `aliases` is behind the gate of 0.6.0.
 
-**Test.** `userapi.TestAPathMeansWhatTheNewestAddSawThere`, `catalog.TestAliasesAreFoundByNameAndNotCounted`.
+**Test.** `datasets.TestAPathMeansWhatTheNewestAddSawThere`, `catalog.TestAliasesAreFoundByNameAndNotCounted`.
 
 **Cost.** As in 0.5.0, an upload stores a file once for each name, a cache holds it once for each name that is read, and a link whose size differs between origins is refused. A dataset with aliases waits until every matchmaker is upgraded.

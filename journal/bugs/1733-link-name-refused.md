@@ -6,4 +6,4 @@
 
 **Cause, fix and cost.** Those of [1731](1731-link-name-gets-old-bytes.md). The job gets the file under the name that it asked for.
 
-**Test.** `userapi.TestAPathMeansWhatTheNewestAddSawThere`.
+**Test.** `datasets.TestAPathMeansWhatTheNewestAddSawThere`.

@@ -8,6 +8,6 @@
 
 **Fix.** A name that is chosen among equals is pinned: its entry keeps the listing's stamps, and the leader logs no first hash from a file with another inode. So a wrong choice fails the job and names the cause. To make that rare, the name with the most digits is chosen.
 
-**Test.** `userapi.TestANameThatStandsForSeveralNeverGivesAnotherFile`, `catalog.TestAPinGoesByTheInodeWhereItIsKnown`.
+**Test.** `datasets.TestANameThatStandsForSeveralNeverGivesAnotherFile`, `catalog.TestAPinGoesByTheInodeWhereItIsKnown`.
 
 **Cost.** One more stamp for each file on XRootD. If the chosen name is the link after all, and it moves, jobs fail though the file is there under another name. Reading it under that name would need every origin to find the file by its inode, at every read.

@@ -8,6 +8,6 @@
 
 **Fix.** Every repeat of listed jobs with inputs has it.
 
-**Test.** `userapi.TestListedJobsOverTheArchive`.
+**Test.** `datasets.TestListedJobsOverTheArchive`.
 
 **Cost.** None.

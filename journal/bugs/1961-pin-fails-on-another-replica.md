@@ -8,6 +8,6 @@
 
 **Fix.** A first read now needs one proof that the name has not moved, and has several to choose from: the listed inode on any data server, at any origin that it was compared with, or the same bytes under all the names that it was chosen from.
 
-**Test.** `catalog.TestAPinGoesByTheInodeWhereItIsKnown`, `origin.TestAListingTellsTheInodeOfEveryCopy`, `userapi.TestOneOriginVouchesForAPinnedFileThatAnotherHasCopied`.
+**Test.** `catalog.TestAPinGoesByTheInodeWhereItIsKnown`, `origin.TestAListingTellsTheInodeOfEveryCopy`, `datasets.TestOneOriginVouchesForAPinnedFileThatAnotherHasCopied`.
 
 **Cost.** A stamp for each copy in a cluster. See [1965](1965-moved-archive-fails-pinned-files.md) too.

@@ -8,6 +8,6 @@
 
 **Fix.** It tells them all, and names that share any inode, even through a third name, are one file. The name on the most data servers counts, since a link is only where its file is.
 
-**Test.** `userapi.TestALinkOnAnyDataServerCountsOnce`, `userapi.TestNamesAreJoinedAcrossDataServers`, `archive.TestRealXRootDClusterIsListedWholeOrNotAtAll`.
+**Test.** `datasets.TestALinkOnAnyDataServerCountsOnce`, `datasets.TestNamesAreJoinedAcrossDataServers`, `archive.TestRealXRootDClusterIsListedWholeOrNotAtAll`.
 
 **Cost.** A path that is a link on one data server and a file of its own on another is compared at the add, as between origins, and refused if that takes over 10 s.

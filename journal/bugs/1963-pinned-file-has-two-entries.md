@@ -8,6 +8,6 @@
 
 **Fix.** A pinned listing pins the entry that it shares. Any listing shares a pinned entry if its stamps show the same file.
 
-**Test.** `userapi.TestAFileHasOneEntryWhetherOrNotItsOtherNamesAreAdded`, `catalog.TestOneUsersListPinsNoEntryOfAnother`.
+**Test.** `datasets.TestAFileHasOneEntryWhetherOrNotItsOtherNamesAreAdded`, `catalog.TestOneUsersListPinsNoEntryOfAnother`.
 
 **Cost.** If the name moves before its first read, the jobs of both datasets fail. One user's list may not make others' jobs fail, so it still gets an entry of its own where it would pin theirs.

@@ -8,6 +8,6 @@
 
 **Fix.** It needs a proof like any other: see [1961](1961-pin-fails-on-another-replica.md).
 
-**Test.** `userapi.TestAPinHoldsAtAnOriginThatJoinsLater`.
+**Test.** `datasets.TestAPinHoldsAtAnOriginThatJoinsLater`.
 
 **Cost.** Such a first read costs a look-up at the older origins.

@@ -8,6 +8,6 @@
 
 **Fix.** In a look-up, the origin names each path that it refuses and goes on. Such a path stops an add only if it may be a link to another of the list, and the message then gives its cause.
 
-**Test.** `userapi.TestAPathThatIsRefusedHidesNoOtherOfAList`.
+**Test.** `datasets.TestAPathThatIsRefusedHidesNoOtherOfAList`.
 
 **Cost.** None.

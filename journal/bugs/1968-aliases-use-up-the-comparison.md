@@ -8,6 +8,6 @@
 
 **Fix.** Each have their own, and the files go first.
 
-**Test.** `userapi.TestAliasesDoNotUseUpWhatAnAddCompares`.
+**Test.** `datasets.TestAliasesDoNotUseUpWhatAnAddCompares`.
 
 **Cost.** None.

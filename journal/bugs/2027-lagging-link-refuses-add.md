@@ -8,6 +8,6 @@
 
 **Fix.** A symlink whose targets are all listed joins nothing. Nor does any other name, once its copies are seen to differ.
 
-**Test.** `userapi.TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne`, `userapi.TestASymlinkThatLagsNeedsNoComparison`.
+**Test.** `datasets.TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne`, `datasets.TestASymlinkThatLagsNeedsNoComparison`.
 
 **Cost.** None. The add is still refused if the link's targets have two sizes, since its name must mean one file.

@@ -8,6 +8,6 @@
 
 **Fix.** If no one copy of that name has all the other names, its copies are compared. If they differ it is the link, and its targets count.
 
-**Test.** `userapi.TestNamesAreOneFileOnlyThroughCopiesThatAreEqual`, `userapi.TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne`.
+**Test.** `datasets.TestNamesAreOneFileOnlyThroughCopiesThatAreEqual`, `datasets.TestALinkThatLeadsToTwoFilesDoesNotMakeThemOne`.
 
 **Cost.** A file with one link on one server and another on a second looks the same, so it is compared too, and refused if that takes over 10 s.

@@ -8,6 +8,6 @@
 
 **Fix.** For a pinned file that is unread, an origin stands in only if it has the file that was listed, or all its other names with the same size.
 
-**Test.** `userapi.TestTheCheckHoldsADrainThatAPinnedFileWouldNotSurvive`, `userapi.TestTheCheckLetsAnOriginGoIfAnotherWasListedWithThePinnedFile`.
+**Test.** `datasets.TestTheCheckHoldsADrainThatAPinnedFileWouldNotSurvive`, `datasets.TestTheCheckLetsAnOriginGoIfAnotherWasListedWithThePinnedFile`.
 
 **Cost.** The check looks up those names too. As for any file, it compares their sizes and not their bytes.

@@ -8,6 +8,6 @@
 
 **Fix.** That holds only if one origin has all the targets. Otherwise the link's copies are compared, and if they are equal the targets are one file.
 
-**Test.** `userapi.TestAFileThatIsRenamedAheadOfItsMirrorCountsOnceThroughItsSymlink`.
+**Test.** `datasets.TestAFileThatIsRenamedAheadOfItsMirrorCountsOnceThroughItsSymlink`.
 
 **Cost.** Such an add is refused if the comparison takes over 10 s. With no link between them, two names are still two files.

@@ -8,6 +8,6 @@
 
 **Fix.** An origin that stays lacks a name that it cannot serve. At an origin that is draining, such a name still fails the check.
 
-**Test.** `userapi.TestAnOtherNameThatOneOriginCannotServeDoesNotFailTheCheck`.
+**Test.** `datasets.TestAnOtherNameThatOneOriginCannotServeDoesNotFailTheCheck`.
 
 **Cost.** None.

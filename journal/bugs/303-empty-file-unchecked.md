@@ -8,6 +8,6 @@
 
 **Fix.** A reader of an empty file with no hash asks its cache, which asks the origins. A pilot does so for each such input before it starts the program.
 
-**Test.** `userapi.TestEachVersionGivesItsOwnBytes`.
+**Test.** `datasets.TestEachVersionGivesItsOwnBytes`.
 
 **Cost.** One request for each empty file, once. Pilots, clients and caches of 0.5.0 still skip the check.

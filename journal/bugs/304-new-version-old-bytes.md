@@ -8,7 +8,7 @@
 
 **Fix.** A second stamp has the inode and every copy in a cluster, and a first read waits for the archive's clock to tick. The gated `proven_append` shares an entry that may have been read only on a sound stamp or a fresh hash. It records origins that lag, which may not name the hash. The first stamp is unchanged, so files stay warm across the upgrade.
 
-**Test.** `catalog.TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees`, `userapi.TestEachVersionGivesItsOwnBytes`, `archive.TestADirectoryTellsFilesOfOneSizeAndDateApart`.
+**Test.** `catalog.TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees`, `datasets.TestEachVersionGivesItsOwnBytes`, `archive.TestADirectoryTellsFilesOfOneSizeAndDateApart`.
 
 **Cost.** A logged command and `Archive.Hash`. From a server that tells only size and date, files that are added again are hashed for up to 10 s, and the rest are fetched again. A first read of a fresh file on XRootD takes 1 s longer.
 

@@ -8,6 +8,6 @@
 
 **Fix.** Caches ask an entry's origins first and then the rest. Only one that is known to lag may not name the hash. While an origin is down or draining, the leader looks for a dataset's file that no other has, and the check fails on it.
 
-**Test.** `userapi.TestAnyOriginWithTheFileWillDo`.
+**Test.** `datasets.TestAnyOriginWithTheFileWillDo`.
 
 **Cost.** While an origin is down or draining, the others are asked about each file that is not known to be theirs, and the check fails until they have answered. Not measured.

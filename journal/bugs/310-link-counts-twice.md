@@ -8,11 +8,11 @@
 
 **Fix.** Origins send each file's inode, and the leader keeps one path of each after it has applied the patterns: one that passes no symlink, if that is known.
 
-**Test.** `userapi.TestADatasetIsWholeOrRefused`.
+**Test.** `datasets.TestADatasetIsWholeOrRefused`.
 
 **Cost.** Nine bytes for each listed file. Hard links count once too.
 
-**Second fix.** A list with sizes was never looked at, and named paths were compared 20,000 at a time. The client now has the origins look up all the files that share a size, with the new call `FindAliases`, and drops the aliases. `userapi.TestAListNamesEachFileOnce` shows it. It costs a look-up for each such file, and 10 s if an origin is silent.
+**Second fix.** A list with sizes was never looked at, and named paths were compared 20,000 at a time. The client now has the origins look up all the files that share a size, with the new call `FindAliases`, and drops the aliases. `datasets.TestAListNamesEachFileOnce` shows it. It costs a look-up for each such file, and 10 s if an origin is silent.
 
 **Third fix.** Two files of one size that share an adler32, or with none their name, are refused if only a silent origin may have one of them. `userapi.TestAListWithTwinsNeedsTheOriginThatHasThem` shows it. Such a list must wait for that origin, or its drain.
 

@@ -8,6 +8,6 @@
 
 **Fix.** An origin looks for 16 paths at once, and reports progress each second. The leader gives up only after 90 s without any, and the client waits for the leader. A listing needs no turn until it has 10,000 entries, and then takes one of two that only listings use.
 
-**Test.** `userapi.TestListingsThatWaitKeepNobodyOut`.
+**Test.** `datasets.TestListingsThatWaitKeepNobodyOut`.
 
 **Cost.** Two long listings can now be in the leader's memory beside two large submissions; not measured. The 24 names take 11 s.

@@ -8,6 +8,6 @@
 
 **Fix.** That of [304](304-new-version-old-bytes.md), after which the tester's script passes.
 
-**Test.** `userapi.TestEachVersionGivesItsOwnBytes` holds the rule, and `userapi.TestAFileReplacedAtTwoXRootDServersGivesItsNewBytes` has the case.
+**Test.** `datasets.TestEachVersionGivesItsOwnBytes` holds the rule, and `datasets.TestAFileReplacedAtTwoXRootDServersGivesItsNewBytes` has the case.
 
 **Cost.** As there.

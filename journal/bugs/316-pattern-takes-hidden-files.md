@@ -8,6 +8,6 @@
 
 **Fix.** In `dataset add`, braces are expanded first and no wildcard stands for a leading dot.
 
-**Test.** `glob.TestNoWildcardStandsForALeadingDot`, `userapi.TestADatasetIsWholeOrRefused`.
+**Test.** `glob.TestNoWildcardStandsForALeadingDot`, `datasets.TestADatasetIsWholeOrRefused`.
 
 **Cost.** A pattern that should take hidden names must spell the dot.

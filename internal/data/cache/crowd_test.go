@@ -13,7 +13,7 @@ import (
 
 func TestACrowdOnASlowDiskWaitsOutsideTheKernel(t *testing.T) {
 	turns := cap(diskturns.New())
-	r := newRegion(t, 60, 1, 1, 1<<30)
+	r := newRegionAlone(t, 60, 1, 1, 1<<30)
 	c, f := r.caches["c0"], r.add(block)
 	r.read(f)
 	waittest.Until(t, "the fetch to end", c.idle)

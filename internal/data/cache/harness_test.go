@@ -69,6 +69,11 @@ type testCache struct {
 
 func newRegion(t *testing.T, leaseS float64, origins, caches int, capacity int64) *region {
 	t.Parallel()
+	return newRegionAlone(t, leaseS, origins, caches, capacity)
+}
+
+// newRegionAlone is for a test that looks at the whole process, and so must not run beside others.
+func newRegionAlone(t *testing.T, leaseS float64, origins, caches int, capacity int64) *region {
 	r := &region{Grid: nodetest.New(t, &api.Settings{LeaseS: leaseS}), t: t, caches: map[string]*testCache{}}
 	for i := range origins {
 		o := &origin{node: r.Join(&api.Node{Name: fmt.Sprint("o", i), Role: api.Role_ROLE_ORIGIN}, "")}
