@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -15,7 +16,7 @@ func (u *unit) merge() bool { return u.id.Piece == u.steps() }
 
 // split ends u at a step, and returns the rest as a unit that waits.
 func (u *unit) split(at uint32) *unit {
-	rest := &unit{job: u.job, id: u.id, end: u.end, waiting: true, failed: slices.Clip(u.failed), earlier: u.earlier}
+	rest := &unit{job: u.job, id: u.id, end: u.end, waiting: true, past: u.past}
 	rest.id.Piece, u.end, u.units = at, at, append(u.units, rest)
 	return rest
 }
@@ -76,11 +77,9 @@ func (w *world) restart(a *attempt) {
 	if a.state == over {
 		return
 	}
-	w.leave(a, false, func() {
-		u := &unit{job: a.job.job, id: a.id, end: a.job.steps()}
-		u.id.Piece, u.units, u.home, u.stepsDone = 0, []*unit{u}, nil, 0
-		w.requeue(u)
-	})
+	w.leave(a, api.Cause_CAUSE_GRID)
+	u := a.job
+	u.id.Piece, u.savedIn, u.home, u.stepsDone = 0, "", nil, 0
 }
 
 // trim has an attempt give up steps that it has not started, unless it has ended meanwhile.

@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
-	"example.org/tess/internal/control/schedule"
 )
 
 func (w *world) move(m scenario.Move) {
@@ -59,12 +59,11 @@ func (w *world) join(p *pilot) {
 	w.sched.SetPilot(p.id, p.machine())
 }
 
-func (p *pilot) place() schedule.Place { return schedule.Place{Host: p.Name, Pilot: p.Name} }
-
 // A corpse is what the leader still believes of a pilot that has stopped.
 type corpse struct {
 	id uint64
 	*pilot
+	cause api.Cause // of its attempts' ends
 }
 
 // stop ends a pilot's process. With notice its jobs save first.
@@ -76,7 +75,10 @@ func (w *world) stop(p *pilot, notice bool) corpse {
 		w.interrupt(a, false)
 		w.meter.LostOutputs++
 	}
-	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: append(p.attempts, p.uploads...)}}
+	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: append(p.attempts, p.uploads...)}, api.Cause_CAUSE_LOST}
+	if notice {
+		c.cause = api.Cause_CAUSE_RECLAIMED
+	}
 	w.living[p.id] = c.pilot
 	if !p.frozen {
 		w.present -= p.Slots
@@ -99,9 +101,6 @@ func (w *world) interrupt(a *attempt, save bool) {
 	default:
 		interval := w.CheckpointIntervalS * a.pace
 		kept += math.Floor((a.done-a.from)/interval) * interval
-	}
-	if w.extended && !j.Saves() && a.done > 0 {
-		j.lost = append(j.lost, a.computedS(a.done))
 	}
 	if kept > a.from {
 		j.savedLag += a.lag * (kept - a.from) / (a.done - a.from)
@@ -132,8 +131,7 @@ func (w *world) lose(c corpse) {
 	w.sched.Reclaimed(c.Site)
 	w.sched.RemovePilot(c.id)
 	for _, a := range c.attempts {
-		w.sched.End(a.id, nil)
-		w.requeue(a.job)
+		w.retry(a, c.cause)
 	}
 	delete(w.living, c.id)
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/content"
 )
@@ -109,10 +111,11 @@ func (w *world) keepers(a *attempt) (stores []*store, central bool) {
 	return stores[:min(len(stores), 2)], true
 }
 
-const tries = 3
-
-// retries counts a failure of u's program, and reports whether it may run again.
-func (u *unit) retries(on *pilot) bool {
-	u.failed = append(u.failed, on.place())
-	return len(u.failed) < tries
+// judge has the leader's retry policy take an attempt that has ended unfinished, and reports whether its job may run again.
+func (w *world) judge(a *attempt, cause api.Cause) bool {
+	usage := &api.Usage{WallS: a.computedS(a.done) + a.stalledS, StalledS: a.stalledS, SavedS: a.job.saved}
+	at := &api.Attempt{Site: a.pilot.Site, Host: a.pilot.Name, Pilot: a.pilot.Name}
+	return a.job.past.End(at, &api.Report{Outcome: retry.Outcome(cause), Cause: cause, Usage: usage}).Fails == ""
 }
+
+func (p *pilot) place() schedule.Place { return retry.Place(p.Site, p.Name, p.Name) }

@@ -3,6 +3,7 @@ package virtual
 import (
 	"math"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
 )
@@ -149,8 +150,7 @@ func (w *world) watchStall(a *attempt, file int32) {
 	}
 	w.after(max(readPatience*w.lease, unsaved), func() {
 		if a.state == stalled && a.awaits == c && w.source(file) == nil {
-			a.job.starved = true
-			w.leave(a, false, func() { w.requeue(a.job) })
+			w.leave(a, api.Cause_CAUSE_STARVED)
 		} else if a.awaits == c {
 			w.watchStall(a, file)
 		}

@@ -4,7 +4,9 @@ import (
 	"math"
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -32,16 +34,13 @@ type job struct {
 // A unit is a whole job, a piece of it, or its merge.
 type unit struct {
 	*job
-	id                 schedule.AttemptID // of the newest attempt, or of the next if it waits
-	end                uint32
-	waiting            bool
-	failed             []schedule.Place
-	saved              float64 // seconds of the job's compute that are behind its checkpoint
-	savedLag           float64 // how much longer than that they took
-	savedIn            string
-	lost               []float64 // how long each interrupted attempt computed, if it cannot save
-	starved            bool
-	earlier, preempted int // attempts
+	id       schedule.AttemptID // of the newest attempt, or of the next if it waits
+	end      uint32
+	waiting  bool
+	past     retry.Ledger
+	saved    float64 // seconds of the job's compute that are behind its checkpoint
+	savedLag float64 // how much longer than that they took
+	savedIn  string
 }
 
 type pilot struct {
@@ -159,8 +158,8 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 // spec is all that the scheduler is told of a unit.
 func (w *world) spec(u *unit) schedule.Job {
 	spec := schedule.Job{
-		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved + u.savedLag, Avoid: u.failed, Lost: u.lost, Starved: u.starved,
-		Interrupted: u.earlier, Preempted: u.preempted, End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
+		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved + u.savedLag,
+		End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
 	}
 	for i, f := range u.inputs {
 		in := schedule.Input{File: uint64(f), Size: w.files[f].size, End: 1}
@@ -178,6 +177,9 @@ func (w *world) spec(u *unit) schedule.Job {
 		if spec.Share = (steps.begin(int(u.end)) - begin) / max(u.ComputeS, 1e-9); w.extended { // which would give away its files' costs
 			spec.Share = w.shareOf(u)
 		}
+	}
+	if u.past.Steer(&spec); !w.extended {
+		spec.Lost = nil
 	}
 	return spec
 }
@@ -261,21 +263,14 @@ func (w *world) preempt(p *pilot, id schedule.AttemptID) {
 	if at < 0 || p.attempts[at].state == over {
 		return
 	}
-	a := p.attempts[at]
-	w.leave(a, true, func() {
-		a.job.preempted++
-		w.requeue(a.job)
-	})
+	w.leave(p.attempts[at], api.Cause_CAUSE_STOPPED)
 }
 
-// leave ends an attempt early, on a pilot that lives on. Once the leader knows, it calls then.
-func (w *world) leave(a *attempt, save bool, then func()) {
+// leave ends an attempt early, on a pilot that lives on. Only one that is asked to stop saves first.
+func (w *world) leave(a *attempt, cause api.Cause) {
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(o *attempt) bool { return o == a })
-	w.interrupt(a, save)
-	w.after(w.Latency, func() {
-		w.sched.End(a.id, nil)
-		then()
-	})
+	w.interrupt(a, cause == api.Cause_CAUSE_STOPPED)
+	w.after(w.Latency, func() { w.retry(a, cause) })
 }
 
 // become settles a's time in its old state.
@@ -344,7 +339,7 @@ func (w *world) advance(a *attempt) {
 	case a.done >= crashAt:
 		a.job.crashed[crash] = true
 		w.meter.Crashes++
-		w.leave(a, false, func() { w.fail(a) })
+		w.leave(a, api.Cause_CAUSE_PROGRAM)
 		return
 	case a.done >= a.goal:
 		w.finish(a)
@@ -394,8 +389,7 @@ func (w *world) finish(a *attempt) {
 // report commits a finished job, or counts a try.
 func (w *world) report(a *attempt) {
 	if a.job.Tag == scenario.TagFails {
-		w.sched.End(a.id, nil)
-		w.fail(a)
+		w.retry(a, api.Cause_CAUSE_PROGRAM)
 		return
 	}
 	usage, t := w.usage(a), &w.tasks[a.id.Task]
@@ -405,14 +399,6 @@ func (w *world) report(a *attempt) {
 	}
 	w.commit(a.job.job, a.pilot.region)
 	w.end(a.job)
-}
-
-func (w *world) fail(a *attempt) {
-	if a.job.retries(a.pilot) {
-		w.requeue(a.job)
-	} else {
-		w.end(a.job)
-	}
 }
 
 // usage is what a finished attempt reports.
@@ -442,9 +428,14 @@ func (w *world) end(j *unit) {
 	}
 }
 
-func (w *world) requeue(j *unit) {
-	j.earlier++
-	j.id.Attempt++
-	j.waiting = true
-	w.sched.Offer(w.spec(j))
+// retry is the leader's learning that an attempt has ended unfinished.
+func (w *world) retry(a *attempt, cause api.Cause) {
+	w.sched.End(a.id, nil)
+	if j := a.job; w.judge(a, cause) {
+		j.id.Attempt++
+		j.waiting = true
+		w.sched.Offer(w.spec(j))
+	} else {
+		w.end(j)
+	}
 }
