@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -8,6 +9,8 @@ import (
 	"testing"
 
 	"example.org/tess/internal/bench/check"
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/replay"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -18,16 +21,10 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	}
 	dir := t.TempDir()
 	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
-	run := func(argv ...string) {
-		t.Helper()
-		if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %v\n%s", argv, err, output)
-		}
-	}
-	run("go", "build", "-buildvcs=false", "-o", binary, ".")
-	run(binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
-	run(binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--limit", "400") // speed is not what is tested
-	run(binary, "plot", out)
+	run(t, "go", "build", "-buildvcs=false", "-o", binary, ".")
+	run(t, binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
+	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--limit", "400") // speed is not what is tested
+	run(t, binary, "plot", out)
 
 	var report check.Report
 	if err := scenario.ReadJSON(filepath.Join(out, reportFile), &report); err != nil {
@@ -45,5 +42,46 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 		if path, _ := os.Readlink(exe); strings.HasPrefix(path, dir) {
 			t.Errorf("%s was left running as %s", path, exe)
 		}
+	}
+}
+
+// The heavy night, shrunk to a minute: columns read by vector, mirrors, limits, uneven machines, crashes, outputs and its faults.
+func TestSmallHeavyNightKeepsEveryPromise(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute")
+	}
+	dir := t.TempDir()
+	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
+	run(t, "go", "build", "-buildvcs=false", "-o", binary, ".")
+	run(t, binary, "generate", "heavy-night", "1", night, "--scale", "0.02", "--length", "0.05", "--regions", "2", "--divisible", "0.2")
+	run(t, binary, "replay", night, "--out", out, "--work", dir, "--limit", "400")
+
+	entries, err := history.Load(filepath.Join(out, replay.HistoryFile))
+	s, loadErr := scenario.Load(night)
+	if err := errors.Join(err, loadErr); err != nil {
+		t.Fatal(err)
+	}
+	crashes, paced := map[scenario.Label]int{}, map[float64]bool{}
+	for _, e := range entries {
+		if run := e.Execution; run != nil {
+			if paced[run.Pace] = true; run.Crashed {
+				crashes[run.Job]++
+			}
+		}
+	}
+	for _, j := range s.Jobs {
+		if crashes[j.Name] < len(j.Crashes) {
+			t.Errorf("%s crashed %d times, and should have at %v", j.Name, crashes[j.Name], j.Crashes)
+		}
+	}
+	if len(crashes) == 0 || len(paced) < 3 {
+		t.Errorf("%d jobs crashed, and machines had the paces %v", len(crashes), paced)
+	}
+}
+
+func run(t *testing.T, argv ...string) {
+	t.Helper()
+	if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
+		t.Fatalf("%v: %v\n%s", argv, err, output)
 	}
 }

@@ -32,7 +32,7 @@ func (n *Night) claims(region scenario.Region) map[*scenario.File][]claim {
 		for _, a := range j.last().Attempts {
 			var reads int64
 			for _, name := range j.inputs(a) {
-				_, length := j.Span(n.files[name].Size)
+				_, length := n.archive.Extent(j.Job, n.files[name])
 				reads += length
 			}
 			if a.Region != region.Name || float64(reads) > room {
@@ -44,8 +44,8 @@ func (n *Night) claims(region scenario.Region) map[*scenario.File][]claim {
 				if !j.Streams() {
 					c.readS = j.startedOn(a, name) + restartLeases*n.start.LeaseS
 				}
-				if offset, length := j.Span(n.files[name].Size); length > 0 {
-					c.first, c.last = offset/scenario.ChunkBytes, (offset+length-1)/scenario.ChunkBytes
+				for _, r := range n.archive.Reads(j.Job, n.files[name]) {
+					c.first, c.last = r.Offset/scenario.ChunkBytes, (r.Offset+r.Length-1)/scenario.ChunkBytes
 					claims[n.files[name]] = append(claims[n.files[name]], c)
 				}
 			}

@@ -34,15 +34,14 @@ func (n *Night) checkContent() {
 		}
 		workers.Go(func() error {
 			if j.Divisible() {
-				answers[i] = stepsAnswer(j, contents)
+				answers[i] = n.stepsAnswer(j, contents)
 				return nil
 			}
 			data, _ := buffers.Get().(*[]byte)
 			defer buffers.Put(data)
 			*data = (*data)[:0]
 			for _, name := range j.Inputs {
-				offset, length := j.Span(n.files[name].Size)
-				*data = append(*data, contents[name]()[offset:offset+length]...)
+				*data = appendRanges(*data, contents[name](), n.archive.Reads(j.Job, n.files[name]))
 			}
 			answers[i] = hex.EncodeToString(scenario.Answer(j.Name, *data))
 			return nil
@@ -64,10 +63,19 @@ func (n *Night) checkContent() {
 	}
 }
 
-func stepsAnswer(j *job, contents map[string]func() []byte) string {
+func appendRanges(data, content []byte, ranges []scenario.Range) []byte {
+	for _, r := range ranges {
+		data = append(data, content[r.Offset:][:r.Length]...)
+	}
+	return data
+}
+
+func (n *Night) stepsAnswer(j *job, contents map[string]func() []byte) string {
 	sum := sha256.New()
 	for _, step := range j.steps {
-		sum.Write(scenario.StepDigest(j.Name, step.Input, step.Slice, contents[j.Inputs[step.Input]]()[step.Offset:][:step.Length]))
+		name := j.Inputs[step.Input]
+		data := appendRanges(nil, contents[name](), n.archive.Ranges(j.Job, n.files[name], step.Offset, step.Length))
+		sum.Write(scenario.StepDigest(j.Name, step.Input, step.Slice, data))
 	}
 	return hex.EncodeToString(sum.Sum(nil))
 }

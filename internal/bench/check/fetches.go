@@ -167,15 +167,16 @@ func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch, b
 // An excuse is a fault after which P4 lets a region fetch a block again.
 type excuse struct {
 	scenario.Span
-	fetches int    // of any one block: one for the fault and one for its end
-	origin  string // if set, only that origin's files
+	fetches int      // of any one block: one for the fault and one for its end
+	origin  string   // if set, only that origin's files
+	mirrors []string // and those of the origins that it mirrors
 	// inFlight says that it could only break transfers, and cost no copy that the region had.
 	inFlight bool
 }
 
 // covers reports whether it explains a block being sent at time again, having been sent before.
 func (e excuse) covers(f *scenario.File, before, again float64) bool {
-	return e.fetches > 0 && (e.origin == "" || e.origin == f.Origin) && before <= e.To && again >= e.From && (!e.inFlight || before >= e.From)
+	return e.fetches > 0 && (e.origin == "" || e.origin == f.Origin || slices.Contains(e.mirrors, f.Origin)) && before <= e.To && again >= e.From && (!e.inFlight || before >= e.From)
 }
 
 // excuses lists the faults of the origins, and of the region's link and caches.
@@ -184,6 +185,9 @@ func (n *Night) excuses(region scenario.Region) (excuses []excuse) {
 		e := excuse{Span: scenario.Span{From: f.t, To: f.t + f.v.DurationS}, fetches: 2}
 		if f.v.Kind == scenario.KindOrigin {
 			e.origin = f.v.Target
+			if i := slices.IndexFunc(n.Origins, func(o scenario.Origin) bool { return o.Name == e.origin }); i >= 0 {
+				e.mirrors = n.Origins[i].Mirrors
+			}
 		} else if !slices.ContainsFunc(region.CacheNodes, func(c scenario.CacheNode) bool { return slices.Contains(f.v.Nodes, c.Name) }) {
 			continue
 		}

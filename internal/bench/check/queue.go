@@ -153,7 +153,7 @@ func (n *Night) checkResult(j *job, answer string) {
 		if hash != answer {
 			n.violate("P3", "wrong answer", "%s has %s, not %s", j.Name, hash, answer)
 		}
-		if f.Size != max(n.OutputBytes, int64(len(f.Line))+1) {
+		if f.Size != max(n.Output(j.Job), int64(len(f.Line))+1) {
 			n.violate("P2", "an output is not whole", "%s has %d bytes", j.Name, f.Size)
 		}
 		if e := j.execution(w.ID); !strings.HasPrefix(id, w.ID+"-") || e != nil && len(e.Results) > 0 && !slices.Contains(e.Results, id) {

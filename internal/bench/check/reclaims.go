@@ -28,7 +28,7 @@ type Reclaims struct {
 	Examples    []string `json:"over_one_save_examples,omitempty"`
 	// Excused counts those that lost more than that, but no more than faults of their caches or network explain.
 	Excused int `json:"over_one_save_excused"`
-	// TriesUsed counts the attempts of any sound job that were charged to it.
+	// TriesUsed counts the attempts of any sound job that were charged to it, other than for its crashes.
 	TriesUsed   int      `json:"tries_used"`
 	TryExamples []string `json:"tries_used_examples,omitempty"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
@@ -49,7 +49,8 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 	var beforeAt int // among the attempts
 	for i, a := range attempts {
 		e := j.execution(a.ID)
-		if a.UsedTry {
+		crashed := e != nil && e.Crashed
+		if a.UsedTry && !crashed {
 			r.TriesUsed++
 			if r.TriesUsed <= 10*examples {
 				r.TryExamples = append(r.TryExamples, fmt.Sprintf("%s on %s at %.2f s: %s", a.ID, a.Pilot, a.EndedS, a.Reason))
@@ -79,7 +80,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			lost := max(0, reachedBy(before, staleS)-e.ResumedS)
 			l.add(outcome, lost, e.FromS-before.ToS)
 			switch {
-			case lost <= n.saveWindow(j):
+			case lost <= before.Computes(n.saveWindow(j, before)):
 			case lost <= n.allowedLoss(j, before, staleS, a, e.FromS):
 				r.Excused++
 			default:
@@ -91,7 +92,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			}
 		}
 		before, outcome, beforeAt = e, a.Outcome, i
-		if finished {
+		if finished || crashed && a.UsedTry { // P6 says nothing of what a program's own failure costs
 			before = nil
 		}
 	}

@@ -146,22 +146,27 @@ func (n *Night) measureCommits(r *Report) {
 	for _, region := range n.Regions {
 		r.WorkShare[region.Name] = 0
 	}
-	work, commits := 0.0, []float64{0}
+	work, commits, nearly := 0.0, []float64{0}, 0.9*n.Bounds.WorkSlotS
+	for _, j := range n.jobs {
+		if j.Commits() && j.SubmitS < n.ScoredFromS {
+			nearly += 0.1 * j.Work()
+		}
+	}
 	for _, j := range done {
 		w := j.winner()
 		work, commits = work+j.Work(), append(commits, w.EndedS)
 		for region, part := range j.workByRegion() {
 			r.WorkShare[region] += part
 		}
-		if r.Finish90S == nil && work >= 0.9*n.Bounds.WorkSlotS {
-			r.Finish90S = &w.EndedS
+		if r.Finish90S == nil && work >= nearly {
+			r.Finish90S = new(w.EndedS - n.ScoredFromS)
 		}
 	}
 	for region := range r.WorkShare {
 		r.WorkShare[region] /= cmp.Or(work, 1)
 	}
 	if len(done) >= n.Bounds.MustCommit {
-		r.FinishS = &commits[len(commits)-1]
+		r.FinishS = new(commits[len(commits)-1] - n.ScoredFromS)
 		r.FinishOverBound = new(*r.FinishS / cmp.Or(n.Bounds.FinishS, 1))
 	} else {
 		commits = append(commits, n.endS)
@@ -212,7 +217,7 @@ func (n *Night) smallTaskExtras(ends []float64) (extras []float64) {
 
 func (n *Night) measureFairness(r *Report) {
 	r.UserShare = map[scenario.Label]float64{}
-	early, total := scenario.Span{To: n.Bounds.FinishS / 2}, 0.0
+	early, total := scenario.Span{From: n.ScoredFromS, To: n.ScoredFromS + n.Bounds.FinishS/2}, 0.0
 	for _, j := range n.jobs {
 		if !j.Commits() {
 			continue

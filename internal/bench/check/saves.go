@@ -15,10 +15,11 @@ const (
 	restartLeases = 0.25
 )
 
-// saveWindow is what P6 lets one interruption of the job cost. A finished step is a save, so for a divisible job its longest stands for the interval.
-func (n *Night) saveWindow(j *job) float64 {
+// saveWindow is what P6 lets one interruption of the job cost, by the clock of an execution.
+// A finished step is a save, so for a divisible job its longest stands for the interval.
+func (n *Night) saveWindow(j *job, e *history.Execution) float64 {
 	if j.Divisible() {
-		return j.LengthS(n.archive) + (oneSave-1)*n.CheckpointIntervalS
+		return j.LengthS(n.archive)/e.Computes(1) + (oneSave-1)*n.CheckpointIntervalS
 	}
 	return oneSave * n.CheckpointIntervalS
 }
@@ -28,13 +29,13 @@ func (n *Night) saveWindow(j *job) float64 {
 // progress is only in the save that it began from, and a fault that takes that one excuses what it would have excused then.
 func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
 	allowed, sure := n.sinceSureSave(j, e, endS, next, resumedS)
-	window, warned := n.saveWindow(j), slices.Contains([]string{"reclaimed", "stopped"}, j.attempt(e).Outcome)
+	window, warned := n.saveWindow(j, e), slices.Contains([]string{"reclaimed", "stopped"}, j.attempt(e).Outcome)
 	if sure && (scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)) >= window || warned && e.Saves > 0) {
 		return allowed
 	}
 	for _, a := range slices.Backward(j.last().Attempts) {
 		if source := j.execution(a.ID); source != nil && a.Piece == next.Piece && source.FromS < e.FromS && source.ResumedS < e.ResumedS && e.ResumedS <= source.ReachedS {
-			if earlier := n.allowedLoss(j, source, source.ToS, next, resumedS); earlier > window {
+			if earlier := n.allowedLoss(j, source, source.ToS, next, resumedS); earlier > source.Computes(n.saveWindow(j, source)) {
 				return max(allowed, reachedBy(e, endS)-source.ReachedS+earlier)
 			}
 			break
@@ -46,10 +47,10 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 // sinceSureSave is one save, plus what an execution did after the last moment at which a save in its region was sure to be stored and found again.
 // If there was no such moment while it ran, that is all it did.
 func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) (allowed float64, sure bool) {
-	a, window := j.attempt(e), n.saveWindow(j)
+	a, window := j.attempt(e), n.saveWindow(j, e)
 	i := slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region })
 	if i < 0 {
-		return window, true
+		return e.Computes(window), true
 	}
 	// A pause moves the end of an execution but not of its work.
 	if busy := (scenario.Span{From: e.FromS, To: endS}).Clip(e.Busy); len(busy) > 0 {
@@ -69,15 +70,15 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 			}
 		}
 		if sound > 0 && lost < 2 { // a save has two copies
-			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy)), true
+			return e.Computes(window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy))), true
 		}
 	}
-	return window + max(0, reachedBy(e, endS)-e.ResumedS), false
+	return e.Computes(window) + max(0, reachedBy(e, endS)-e.ResumedS), false
 }
 
 // reachedBy is an execution's progress at a time. What a stale attempt does later is neither lost to the reclaim nor an excuse.
 func reachedBy(e *history.Execution, t float64) float64 {
-	return e.ReachedS - scenario.Length(scenario.Span{From: t, To: math.Inf(1)}.Clip(e.Busy))
+	return e.ReachedS - e.Computes(scenario.Length(scenario.Span{From: t, To: math.Inf(1)}.Clip(e.Busy)))
 }
 
 // missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three

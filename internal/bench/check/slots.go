@@ -88,7 +88,7 @@ func (n *Night) endAtKills() {
 func endAtKill(e *history.Execution, kills []float64) {
 	if i, _ := slices.BinarySearch(kills, e.FromS); i < len(kills) && kills[i] < e.ToS {
 		lived := scenario.Span{From: e.FromS, To: kills[i]}
-		dead := min(e.SleptS, scenario.Length(e.Busy)-scenario.Length(lived.Clip(e.Busy)))
+		dead := min(e.SleptS, e.Computes(scenario.Length(e.Busy)-scenario.Length(lived.Clip(e.Busy))))
 		e.ToS, e.Busy, e.SleptS, e.ReachedS = lived.To, lived.Clip(e.Busy), e.SleptS-dead, e.ReachedS-dead
 	}
 }
@@ -126,6 +126,9 @@ func (n *Night) measureSlots(r *Report) {
 		slept, useful := j.progress()
 		r.SlotS.Computing += float64(j.Cores) * useful
 		r.SlotS.Redone += float64(j.Cores) * (slept - useful)
+		for _, e := range j.executions { // what a slow machine takes longer
+			r.SlotS.Computing += float64(j.Cores) * (e.SleptS/e.Computes(1) - e.SleptS)
+		}
 	}
 	used := r.SlotS.Computing + r.SlotS.Redone + r.SlotS.Stalled
 	r.SlotS.Idle, r.OverheadSlotS = max(0, present-used), max(0, bound-used)

@@ -34,9 +34,10 @@ func (j *job) foldRuns() {
 	for _, run := range j.runs {
 		e := j.execution(run.Attempt)
 		if e == nil {
-			e = &history.Execution{Job: run.Job, Attempt: run.Attempt, Step: run.Step, FromS: run.FromS, ResumedS: starts[*run.Step]}
+			e = &history.Execution{Job: run.Job, Attempt: run.Attempt, Step: run.Step, FromS: run.FromS, ResumedS: starts[*run.Step], Pace: run.Pace}
 			j.executions = append(j.executions, e)
 		}
+		e.Crashed = e.Crashed || run.Crashed
 		e.ToS, e.ReachedS = run.ToS, max(e.ReachedS, starts[*run.Step]+run.SleptS)
 		e.SleptS, e.ReadingS, e.Saves = e.SleptS+run.SleptS, e.ReadingS+run.ReadingS, e.Saves+run.Saves
 		e.Busy, e.Stalls, e.Results = append(e.Busy, run.Busy...), append(e.Stalls, run.Stalls...), append(e.Results, run.Results...)

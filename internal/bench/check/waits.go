@@ -68,16 +68,18 @@ func (n *Night) chances() map[string][]chance {
 	chances := map[string][]chance{}
 	for region, files := range n.warmSince() {
 		for _, j := range n.jobs {
-			if !j.Commits() {
+			if !j.Commits() || j.GPUs > 0 { // room does not say whether one of those fits
 				continue
 			}
 			warm := 0.0
 			for _, name := range j.Inputs {
 				f := n.files[name]
-				if offset, length := j.Span(f.Size); files[f] == nil {
+				if files[f] == nil {
 					warm = math.Inf(1)
-				} else if length > 0 {
-					warm = max(warm, slices.Max(files[f][offset/scenario.ChunkBytes:(offset+length-1)/scenario.ChunkBytes+1]))
+					break
+				}
+				for _, r := range n.archive.Reads(j.Job, f) {
+					warm = max(warm, slices.Max(files[f][r.Offset/scenario.ChunkBytes:(r.Offset+r.Length-1)/scenario.ChunkBytes+1]))
 				}
 			}
 			for _, span := range n.queued(j) {

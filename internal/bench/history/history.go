@@ -159,9 +159,14 @@ type Execution struct {
 	Stalls   []scenario.Span `json:"stalls,omitempty"` // its slow reads
 	Results  []string        `json:"results,omitempty"`
 	Failure  string          `json:"failure,omitempty"`
-	Step     *int            `json:"step,omitempty"`  // of a divisible job; its number of steps for the merge
-	Parts    []Part          `json:"parts,omitempty"` // what the merge was given, in order
+	Step     *int            `json:"step,omitempty"`    // of a divisible job; its number of steps for the merge
+	Parts    []Part          `json:"parts,omitempty"`   // what the merge was given, in order
+	Pace     float64         `json:"pace,omitempty"`    // of its machine, by which times slept exceed the clock's; 0 is 1
+	Crashed  bool            `json:"crashed,omitempty"` // as the scenario had it
 }
+
+// Computes is the time slept that so many seconds of the clock come to.
+func (e *Execution) Computes(seconds float64) float64 { return seconds * cmp.Or(e.Pace, 1) }
 
 // A Part is a step's output.
 type Part struct {

@@ -10,27 +10,38 @@ import (
 	"syscall"
 )
 
-// readData writes n bytes from offset `at` of the job's data, which is its inputs' spans end to end.
+// readData writes n bytes from offset `at` of the job's data, which is its spans end to end.
 // They pass through a small buffer, since fresh memory costs more than hashing does.
 func (p *program) readData(to io.Writer, at, n int64) error {
 	if p.buffer == nil {
 		p.buffer = make([]byte, 32<<10)
 	}
-	for i, span := range p.Spans {
-		if length := min(span[1]-at, n); length > 0 {
-			read := p.readFile
-			if isURL(p.inputs[i]) {
-				read = p.readURL
-			}
-			if err := read(to, p.inputs[i], span[0]+at, length); err != nil {
-				return fmt.Errorf("read input %d: %w", i, err)
-			}
-			n -= length
+	var wanted []Span
+	for _, span := range p.Spans {
+		if length := min(span.Length-at, n); length > 0 {
+			wanted, n = append(wanted, Span{span.Input, span.Offset + at, length}), n-length
 		}
-		at = max(0, at-span[1])
+		at = max(0, at-span.Length)
+	}
+	for len(wanted) > 0 { // in one request for each input, as ROOT and uproot ask
+		input, count := wanted[0].Input, 1
+		for count < min(len(wanted), mostRanges) && wanted[count].Input == input {
+			count++
+		}
+		read := p.readFile
+		if isURL(p.inputs[input]) {
+			read = p.readURL
+		}
+		if err := read(to, p.inputs[input], wanted[:count]); err != nil {
+			return fmt.Errorf("read input %d: %w", input, err)
+		}
+		wanted = wanted[count:]
 	}
 	return nil
 }
+
+// mostRanges keeps a request's header short.
+const mostRanges = 500
 
 func (p *program) copy(to io.Writer, from io.Reader, length int64) error {
 	n, err := io.CopyBuffer(to, io.LimitReader(from, length), p.buffer)
@@ -42,13 +53,16 @@ func (p *program) copy(to io.Writer, from io.Reader, length int64) error {
 
 func isURL(input string) bool { return strings.HasPrefix(input, "http://") }
 
-func (p *program) readFile(to io.Writer, path string, offset, length int64) error {
+func (p *program) readFile(to io.Writer, path string, spans []Span) error {
 	f, err := open(path, syscall.O_RDONLY)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return p.copy(to, io.NewSectionReader(f, offset, length), length)
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = p.copy(to, io.NewSectionReader(f, spans[i].Offset, spans[i].Length), spans[i].Length)
+	}
+	return err
 }
 
 // open is os.OpenFile without setting up Go's poller, which nothing here needs.
@@ -82,7 +96,7 @@ func dial(family int, address syscall.Sockaddr) (*os.File, error) {
 }
 
 // readURL asks the pilot's loopback server, in HTTP/1.0.
-func (p *program) readURL(into io.Writer, url string, offset, length int64) error {
+func (p *program) readURL(into io.Writer, url string, spans []Span) error {
 	host, path, _ := strings.Cut(strings.TrimPrefix(url, "http://"), "/")
 	var to syscall.SockaddrInet4
 	if _, err := fmt.Sscanf(host, "%d.%d.%d.%d:%d", &to.Addr[0], &to.Addr[1], &to.Addr[2], &to.Addr[3], &to.Port); err != nil {
@@ -93,19 +107,44 @@ func (p *program) readURL(into io.Writer, url string, offset, length int64) erro
 		return err
 	}
 	defer conn.Close()
-	if _, err := fmt.Fprintf(conn, "GET /%s HTTP/1.0\r\nHost: %s\r\nRange: bytes=%d-%d\r\n\r\n", path, host, offset, offset+length-1); err != nil {
+	ranges := make([]string, len(spans))
+	for i, s := range spans {
+		ranges[i] = fmt.Sprintf("%d-%d", s.Offset, s.Offset+s.Length-1)
+	}
+	if _, err := fmt.Fprintf(conn, "GET /%s HTTP/1.0\r\nHost: %s\r\nRange: bytes=%s\r\n\r\n", path, host, strings.Join(ranges, ",")); err != nil {
 		return err
 	}
 	r := bufio.NewReader(conn)
-	line, err := r.ReadString('\n')
-	if err == nil && !strings.Contains(line, " 206 ") {
+	if line, err := r.ReadString('\n'); err != nil {
+		return err
+	} else if !strings.Contains(line, " 206 ") {
 		return fmt.Errorf("the pilot answered %q", strings.TrimSpace(line))
 	}
-	for err == nil && line != "\r\n" {
-		line, err = r.ReadString('\n')
+	for i, s := range spans {
+		if err := skipTo(r, ranges[i]); err != nil {
+			return err
+		} else if err := p.copy(into, r, s.Length); err != nil {
+			return err
+		}
 	}
-	if err == nil {
-		err = p.copy(into, r, length)
+	if len(spans) > 1 { // the last boundary
+		_, err = io.Copy(io.Discard, r)
 	}
 	return err
+}
+
+// skipTo reads to the end of the next headers that name a range, whether the answer's or a part's. It must be the one given.
+func skipTo(r *bufio.Reader, want string) error {
+	for named := false; ; {
+		line, err := r.ReadString('\n')
+		got, is := strings.CutPrefix(line, "Content-Range: bytes ")
+		switch named = named || is; {
+		case err != nil:
+			return err
+		case is && !strings.HasPrefix(got, want+"/"):
+			return fmt.Errorf("asked for bytes %s, and got %s", want, strings.TrimSpace(got))
+		case named && line == "\r\n":
+			return nil
+		}
+	}
 }

@@ -12,6 +12,7 @@ package job
 
 import (
 	"bufio"
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -54,32 +55,51 @@ const (
 	Fail       = "fail" // detail: why
 )
 
+// CrashText is the detail of a Fail that the scenario has asked for.
+const CrashText = "the scenario has this attempt crash"
+
 // A Brief is what the replay tells a job about itself.
 type Brief struct {
 	Compute         time.Duration
+	Pace            float64       // compute in each second of sleep; 0 is 1
+	CrashAt         time.Duration // the compute at which it exits 1; 0 is never
 	Fails           bool
 	OutputBytes     int
-	CheckpointBytes int        // 0 if it cannot save
-	Spans           [][2]int64 // offset and length, for each input
+	CheckpointBytes int // 0 if it cannot save
+	Inputs          int
+	Spans           []Span // its data, end to end
+}
+
+// A Span is some bytes of one input.
+type Span struct {
+	Input          int
+	Offset, Length int64
 }
 
 // String is the brief as it is sent.
 func (b Brief) String() string {
-	s := fmt.Sprint(int64(b.Compute), b.Fails, b.OutputBytes, b.CheckpointBytes, len(b.Spans))
+	s := fmt.Append(nil, int64(b.Compute), cmp.Or(b.Pace, 1), int64(b.CrashAt), b.Fails, b.OutputBytes, b.CheckpointBytes, b.Inputs, len(b.Spans))
 	for _, span := range b.Spans {
-		s += fmt.Sprintf(" %d %d", span[0], span[1])
+		s = fmt.Appendf(s, " %d %d %d", span.Input, span.Offset, span.Length)
 	}
-	return s
+	return string(s)
 }
 
 func readBrief(r *bufio.Reader) (b Brief, err error) {
 	var n int
-	_, err = fmt.Fscan(r, &b.Compute, &b.Fails, &b.OutputBytes, &b.CheckpointBytes, &n)
-	b.Spans = make([][2]int64, n)
+	_, err = fmt.Fscan(r, &b.Compute, &b.Pace, &b.CrashAt, &b.Fails, &b.OutputBytes, &b.CheckpointBytes, &b.Inputs, &n)
+	b.Spans = make([]Span, n)
 	for i := 0; i < n && err == nil; i++ {
-		_, err = fmt.Fscan(r, &b.Spans[i][0], &b.Spans[i][1])
+		_, err = fmt.Fscan(r, &b.Spans[i].Input, &b.Spans[i].Offset, &b.Spans[i].Length)
 	}
 	return b, err
+}
+
+func (b Brief) size() (bytes int64) {
+	for _, span := range b.Spans {
+		bytes += span.Length
+	}
+	return bytes
 }
 
 // state is what a checkpoint holds. The hash is that from before the current step.
@@ -185,8 +205,8 @@ func (p *program) greet(socket, hello, name string) error {
 	if p.Brief, err = readBrief(bufio.NewReader(conn)); err != nil {
 		return fmt.Errorf("ask the replay about job %s: %w", name, err)
 	}
-	if len(p.inputs) != len(p.Spans) {
-		return fmt.Errorf("given %d inputs, not %d", len(p.inputs), len(p.Spans))
+	if len(p.inputs) != p.Inputs {
+		return fmt.Errorf("given %d inputs, not %d", len(p.inputs), p.Inputs)
 	}
 	return nil
 }
@@ -198,14 +218,10 @@ func (p *program) run() error {
 		}
 		return errors.New("this job always fails")
 	}
-	var size int64
-	for _, span := range p.Spans {
-		size += span[1]
-	}
 	for ; p.step < steps; p.step++ {
 		sum := sha256.New()
 		sum.Write(p.hash)
-		if err := p.read(sum, size/steps); err != nil {
+		if err := p.read(sum, p.size()/steps); err != nil {
 			return err
 		}
 		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / steps); err != nil {

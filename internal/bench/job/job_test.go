@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,7 +74,7 @@ func TestSavesDoNotChangeTheAnswer(t *testing.T) {
 	if err := os.WriteFile(filepath.Join(dir, "b"), b, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	brief := Brief{Compute: time.Second, OutputBytes: 300, CheckpointBytes: 256, Spans: [][2]int64{{70_000, 10_001}, {3, 4_000}}}
+	brief := Brief{Compute: time.Second, OutputBytes: 300, CheckpointBytes: 256, Inputs: 2, Spans: []Span{{0, 10, 100}, {0, 900, 7}, {0, 70_000, 10_001}, {1, 3, 4_000}, {1, 4_500, 9}}}
 	for exit := exitSaved; exit != 0; {
 		r := start(t, dir, brief, server.URL+"/a", "b")
 		r.await(t, Work)
@@ -87,7 +88,7 @@ func TestSavesDoNotChangeTheAnswer(t *testing.T) {
 		}
 	}
 	result, _ := os.ReadFile(filepath.Join(dir, ResultFile))
-	if want := fmt.Sprintf("%x ", scenario.Answer("j", append(a[70_000:80_001], b[3:4_003]...))); len(result) != 300 || !strings.HasPrefix(string(result), want) {
+	if want := fmt.Sprintf("%x ", scenario.Answer("j", slices.Concat(a[10:110], a[900:907], a[70_000:80_001], b[3:4_003], b[4_500:4_509]))); len(result) != 300 || !strings.HasPrefix(string(result), want) {
 		t.Errorf("got %q, want %q", result, want)
 	}
 }

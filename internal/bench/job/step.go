@@ -27,7 +27,7 @@ func (p *program) runStep(socket, name string, args []string) error {
 	p.events[0] = int(p.replay.Fd()) // A step catches no signal, which would take two threads, and the replay says no more.
 	sum := sha256.New()
 	fmt.Fprintf(sum, "%s:%d:%s:", name, input, slice)
-	if err := p.read(sum, p.Spans[0][1]); err != nil {
+	if err := p.read(sum, p.size()); err != nil {
 		return err
 	}
 	if err := p.sleepUntil(p.Compute); err != nil {

@@ -2,6 +2,7 @@ package job
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -81,13 +82,17 @@ func (p *program) read(to io.Writer, n int64) error {
 	}
 }
 
-// sleepUntil sleeps until the job has slept that long in all, or is told to stop.
+// sleepUntil sleeps until the job has slept that long in all, as a machine of pace 1 counts, or is told to stop, or crashes.
 func (p *program) sleepUntil(slept time.Duration) error {
+	if p.CrashAt > 0 && p.CrashAt <= slept {
+		slept, p.CrashAt = p.CrashAt, 0
+		return cmp.Or(p.sleepUntil(slept), errors.New(CrashText))
+	}
 	for {
-		p.left.rest = max(0, slept-p.slept)
+		p.left.rest = time.Duration(float64(max(0, slept-p.slept)) / p.Pace)
 		p.report(Work, fmt.Sprint(int64(slept)))
 		ready, errno := p.left.sleep(p.events[0])
-		p.slept = max(p.slept, slept-p.left.take())
+		p.slept = max(p.slept, slept-time.Duration(float64(p.left.take())*p.Pace))
 		switch {
 		case ready:
 			if _, err := p.handle(); err != nil {

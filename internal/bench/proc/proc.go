@@ -54,3 +54,6 @@ func Memory(pid int) (now, peak int64) {
 	status := read(pid, procfs.Proc.NewStatus)
 	return int64(status.VmRSS), int64(status.VmHWM)
 }
+
+// Parent is the id of the process's parent, or 0 if it has gone.
+func Parent(pid int) int { return read(pid, procfs.Proc.Stat).PPID }

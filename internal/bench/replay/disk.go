@@ -19,15 +19,7 @@ import (
 
 // writeArchives makes the files of this machine's origins. One that nothing reads is left as a hole.
 func (m *machine) writeArchives(ctx context.Context) error {
-	read := map[string]bool{}
-	for _, w := range m.scenario.Warm {
-		read[w.File] = true
-	}
-	for i := range m.scenario.Jobs {
-		for _, name := range m.scenario.Jobs[i].Inputs {
-			read[name] = true
-		}
-	}
+	read := m.scenario.FilesRead()
 	for _, o := range m.scenario.Origins {
 		if err := os.MkdirAll(m.work.archive(o.Name), 0o755); err != nil {
 			return err
@@ -36,24 +28,38 @@ func (m *machine) writeArchives(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(8, runtime.GOMAXPROCS(0)))
 	for _, f := range m.scenario.Files {
-		if m.processes[f.Origin] == nil {
-			continue
-		}
 		group.Go(func() error {
-			path := filepath.Join(m.work.archive(f.Origin), f.Path())
-			if err := errors.Join(ctx.Err(), os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
-				return err
+			var first string
+			for _, origin := range m.scenario.Holders(f.Origin) {
+				if m.processes[origin] == nil {
+					continue
+				}
+				path := filepath.Join(m.work.archive(origin), f.Path())
+				if err := errors.Join(ctx.Err(), writeArchived(&f, path, first, read[f.Name])); err != nil {
+					return err
+				}
+				first = path
 			}
-			if info, err := os.Stat(path); err == nil && info.Size() == f.Size {
-				return nil // from before a restart
-			}
-			if read[f.Name] {
-				return os.WriteFile(path, f.Content(0, f.Size), 0o644)
-			}
-			return errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, f.Size))
+			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// writeArchived makes a file, or a link to its copy if there is one.
+func writeArchived(f *scenario.File, path, copy string, read bool) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	switch info, err := os.Stat(path); {
+	case err == nil && info.Size() == f.Size: // from before a restart
+		return nil
+	case copy != "":
+		return os.Link(copy, path)
+	case read:
+		return os.WriteFile(path, f.Content(0, f.Size), 0o644)
+	}
+	return errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, f.Size))
 }
 
 // discard empties a node's folder at once, and frees the space in the background.

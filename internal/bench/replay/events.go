@@ -92,8 +92,8 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 		fault.Error = "left to whoever shapes the network"
 	case move.Action == scenario.Partition:
 		undo = m.network.Cut(move.Nodes, move.OneWay)
-	case move.Kind == scenario.KindRegion:
-		m.network.Throttle(move.Target, move.Factor)
+	default:
+		m.network.Throttle(move.Kind, move.Target, move.Factor)
 	}
 	playing.Go(func() {
 		for range here {

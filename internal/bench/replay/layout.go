@@ -68,6 +68,9 @@ func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []no
 			"--notice", scenario.Seconds(t.NoticeS).String(), "--mount", filepath.Dir(jobProgram),
 			"--reclaimable=" + strconv.FormatBool(sites[p.Site].Reclaimable()),
 		}
+		if p.GPUs > 0 {
+			args = append(args, "--tag", scenario.GPUTag)
+		}
 		add(scenario.KindPilot, p.Name, sites[p.Site].Region, p.Site, args...)
 	}
 	return all

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -54,6 +55,9 @@ func readMachines(path string) (map[string][]string, error) {
 // A line of the file is a host's name and the places it serves: "central", regions,
 // or single processes. Where a place has enough hosts, each server has one to itself.
 func Spread(s *scenario.Scenario, machinesFile, dir, policy string) error {
+	if slices.ContainsFunc(s.Jobs, func(j scenario.Job) bool { return len(j.Crashes) > 0 }) {
+		return errors.New("a scenario with crashes runs on one machine only: no machine would know which have happened on the others")
+	}
 	places, err := readMachines(machinesFile)
 	if err != nil {
 		return err

@@ -46,6 +46,9 @@ func (p *process) start(args ...string) error {
 	if err := p.m.grid.Start(p.Name, args...); err != nil {
 		return err
 	}
+	if i := slices.IndexFunc(p.m.scenario.Pilots, func(o scenario.Pilot) bool { return o.Name == p.Name && o.Speed > 0 }); i >= 0 {
+		p.m.witness.SetPace(p.m.grid.Process(p.Name).PID, p.m.scenario.Pilots[i].Speed)
+	}
 	exited, asked := make(chan history.Exit, 1), make(chan struct{})
 	p.exited, p.asked = exited, asked
 	go func() {

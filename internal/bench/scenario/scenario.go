@@ -338,6 +338,20 @@ func (s *Scenario) FileIndex() map[string]int {
 	return index
 }
 
+// FilesRead is the names of the files that are warm somewhere, or some job's input.
+func (s *Scenario) FilesRead() map[string]bool {
+	read := map[string]bool{}
+	for _, w := range s.Warm {
+		read[w.File] = true
+	}
+	for i := range s.Jobs {
+		for _, name := range s.Jobs[i].Inputs {
+			read[name] = true
+		}
+	}
+	return read
+}
+
 // SiteRegions maps each site to its region.
 func (t *Topology) SiteRegions() map[string]string {
 	regions := make(map[string]string, len(t.Sites))

@@ -31,9 +31,7 @@ type Counts struct {
 }
 
 type link struct {
-	region  scenario.Region
-	in, out pacer
-
+	region                                       scenario.Region
 	inBytes, outBytes, originBytes, controlBytes atomic.Int64
 }
 
@@ -55,7 +53,7 @@ type conditions struct {
 type Network struct {
 	topology *scenario.Topology
 	links    map[string]*link
-	egress   map[string]*pacer
+	limits   map[[2]string][]*pacer // by kind and name; of a link, the way in and the way out
 	siteRTT  map[string]float64
 
 	now atomic.Pointer[conditions]
@@ -68,18 +66,30 @@ type Network struct {
 // New returns a network whose links have no rate limit until Start.
 func New(t *scenario.Topology) *Network {
 	n := &Network{
-		topology: t, links: map[string]*link{}, egress: map[string]*pacer{}, siteRTT: map[string]float64{},
+		topology: t, links: map[string]*link{}, limits: map[[2]string][]*pacer{}, siteRTT: map[string]float64{},
 		byName: map[string]Host{}, byAddress: map[string]Host{},
+	}
+	limit := func(kind, name string, rate float64, ways int) {
+		for i := 0; i < ways && rate > 0; i++ {
+			n.limits[[2]string{kind, name}] = append(n.limits[[2]string{kind, name}], &pacer{rate: rate})
+		}
 	}
 	for _, r := range t.Regions {
 		n.links[r.Name] = &link{region: r}
-		n.Throttle(r.Name, 1)
+		limit(scenario.KindRegion, r.Name, r.LinkBytesPerS, 2)
+		for _, c := range r.CacheNodes {
+			limit(scenario.KindCache, c.Name, c.ServeBytesPerS, 1)
+		}
+	}
+	for i := range scenario.Stores {
+		limit(scenario.KindStore, scenario.StoreName(i), t.StoreBytesPerS, 1)
 	}
 	for _, o := range t.Origins {
-		n.egress[o.Name] = &pacer{rate: o.EgressBytesPerS}
+		limit(scenario.KindOrigin, o.Name, o.EgressBytesPerS, 1)
 	}
 	for _, s := range t.Sites {
 		n.siteRTT[s.Name] = s.RTTToCacheMs
+		limit(scenario.KindSite, s.Name, s.LinkBytesPerS, 2)
 	}
 	n.now.Store(&conditions{unlimited: true, changed: make(chan struct{})})
 	return n
@@ -124,11 +134,11 @@ func (n *Network) Start() { n.change(func(c *conditions) { c.frozen, c.unlimited
 // Lift removes the rate limits and stops the counts.
 func (n *Network) Lift() { n.change(func(c *conditions) { c.unlimited = true }) }
 
-// Throttle sets a region's link to a multiple of its rate in the topology.
-func (n *Network) Throttle(region string, factor float64) {
-	l := n.links[region]
-	l.in.setRate(l.region.LinkBytesPerS * factor)
-	l.out.setRate(l.region.LinkBytesPerS * factor)
+// Throttle multiplies the rates of a region, site, origin, cache or store, if it has any.
+func (n *Network) Throttle(kind, name string, factor float64) {
+	for _, p := range n.limits[[2]string{kind, name}] {
+		p.scale(factor)
+	}
 }
 
 // Cut drops what the hosts send to all others and, unless oneWay, what they are
@@ -165,23 +175,35 @@ type path struct {
 
 func (n *Network) path(from, to Host) *path {
 	p := &path{network: n, from: from, to: to, delay: scenario.Seconds(n.roundTripMs(from, to) / 2000)}
-	if from.Region == to.Region {
-		return p
-	}
 	isControl := func(h Host) bool { return h.Kind == scenario.KindControl || h.Kind == scenario.KindRelay }
-	out, in := n.links[from.Region], n.links[to.Region]
+	out, in, far := n.links[from.Region], n.links[to.Region], from.Region != to.Region
 	if isControl(from) || isControl(to) {
-		p.counters = []*atomic.Int64{&cmp.Or(out, in).controlBytes}
+		if far {
+			p.counters = []*atomic.Int64{&cmp.Or(out, in).controlBytes}
+		}
 		return p
 	}
-	if out != nil {
-		p.pacers, p.counters = append(p.pacers, &out.out), append(p.counters, &out.outBytes)
+	const wayIn, wayOut = 0, 1
+	pass := func(does bool, kind, name string, way int) {
+		if limits := n.limits[[2]string{kind, name}]; does && limits != nil {
+			p.pacers = append(p.pacers, limits[way])
+		}
 	}
-	if in != nil {
-		p.pacers, p.counters = append(p.pacers, &in.in), append(p.counters, &in.inBytes)
+	pass(far, scenario.KindRegion, from.Region, wayOut)
+	pass(far, scenario.KindRegion, to.Region, wayIn)
+	pass(far && from.Kind == scenario.KindOrigin, from.Kind, from.Name, 0)
+	pass(from.Kind == scenario.KindCache && (far || to.Kind == scenario.KindPilot), from.Kind, from.Name, 0)
+	pass(to.Kind == scenario.KindPilot, scenario.KindSite, to.Site, wayIn)
+	pass(from.Kind == scenario.KindPilot, scenario.KindSite, from.Site, wayOut)
+	pass(to.Kind == scenario.KindStore, to.Kind, to.Name, 0)
+	if far && out != nil {
+		p.counters = append(p.counters, &out.outBytes)
 	}
-	if from.Kind == scenario.KindOrigin {
-		p.pacers, p.counters = append(p.pacers, n.egress[from.Name]), append(p.counters, &in.originBytes)
+	if far && in != nil {
+		p.counters = append(p.counters, &in.inBytes)
+	}
+	if far && from.Kind == scenario.KindOrigin {
+		p.counters = append(p.counters, &in.originBytes)
 	}
 	return p
 }

@@ -23,10 +23,10 @@ type pacer struct {
 	free time.Time // when the last booking ends
 }
 
-func (p *pacer) setRate(rate float64) {
+func (p *pacer) scale(factor float64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.rate = max(rate, 1)
+	p.rate = max(p.rate*factor, 1)
 }
 
 // turnBytes is the most that one booking should carry.

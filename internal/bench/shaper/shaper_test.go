@@ -161,7 +161,7 @@ func TestNoStretchCarriesMoreThanItsTimeAndWhatWasOwed(t *testing.T) {
 
 func TestControlAndLocalTrafficAreNotLimited(t *testing.T) {
 	f := newFixture(t)
-	f.Throttle("a", 0) // a limited byte would now take a second
+	f.Throttle(scenario.KindRegion, "a", 0) // a limited byte would now take a second
 	const n = 1 << 20
 	if took := f.download(n, [2]string{"a0", "control"}, [2]string{"a0", "a1"}); took < 60*time.Millisecond {
 		t.Errorf("a handshake and a reply over a 40 ms round trip took %v", took)

@@ -28,8 +28,7 @@ import (
 )
 
 const (
-	parallel       = 32
-	filesPerUpload = 20_000
+	parallel = 32
 	// batchBytes keeps a request well below the API's limit; a larger task goes in as several.
 	batchBytes = 32 << 20
 )
@@ -57,6 +56,7 @@ type Users struct {
 	program, socket string
 	files           map[string]int
 	batches         []*batch
+	datasets        map[scenario.Label]*dataset
 
 	committed, followedTasks, followedJobs atomic.Int64
 	storesOnce                             sync.Once
@@ -73,17 +73,17 @@ func plainName(label scenario.Label) string {
 
 // New gets each user a token. program and socket are those of the job program.
 func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *history.Writer, program, socket string) (*Users, error) {
-	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), program: program, socket: socket}
+	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), program: program, socket: socket, datasets: map[scenario.Label]*dataset{}}
 	byUser := map[scenario.Label][]*batch{}
 	for _, t := range s.Tasks() {
 		type way struct {
-			at             float64
-			saves, streams bool
+			at                  float64
+			saves, streams, gpu bool
 		}
 		ways := map[way]*batch{}
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
-			w := way{j.SubmitS, j.Saves(), j.Streams()}
+			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
@@ -119,31 +119,6 @@ func (u *Users) ExitOnSave(n int) {
 	}
 }
 
-// Register adds the scenario's datasets to the catalogue.
-func (u *Users) Register(ctx context.Context) error {
-	datasets := map[scenario.Label][]*api.File{}
-	var order []scenario.Label
-	for _, f := range u.scenario.Files {
-		if datasets[f.Dataset] == nil {
-			order = append(order, f.Dataset)
-		}
-		datasets[f.Dataset] = append(datasets[f.Dataset], &api.File{Path: f.Path(), Size: f.Size, Origins: []string{f.Origin}})
-	}
-	return each(ctx, order, func(ctx context.Context, label scenario.Label) error {
-		files := datasets[label]
-		slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.Path, b.Path) })
-		req := &api.AddDatasetRequest{Name: plainName(label), Key: plainName(label)}
-		for req.Files = range slices.Chunk(files, filesPerUpload) {
-			req.More = int(req.Offset)+len(req.Files) < len(files)
-			if _, err := u.admin.Datasets.AddDataset(ctx, req); err != nil {
-				return fmt.Errorf("add the dataset %s: %w", label, err)
-			}
-			req.Offset += uint64(len(req.Files))
-		}
-		return nil
-	})
-}
-
 func (u *Users) command(which string, args ...string) []string {
 	return append([]string{u.program, which, u.socket, "{name}"}, args...)
 }
@@ -169,7 +144,9 @@ func (u *Users) spec(b *batch) *api.TaskSpec {
 	needs := func(j *scenario.Job) *api.Needs {
 		return &api.Needs{Resources: &api.Resources{Cores: uint32(j.Cores), MemoryBytes: max(1, j.MemoryMB) * scenario.MB}, EstimateS: j.EstimateS}
 	}
-	spec.Needs = needs(first)
+	if spec.Needs = needs(first); first.GPUs > 0 { // tess does not count GPUs
+		spec.Needs.Tags = []string{scenario.GPUTag}
+	}
 	for _, j := range b.jobs {
 		js := &api.JobSpec{Labels: map[string]string{"name": string(j.Name)}}
 		if j.Cores != first.Cores || j.MemoryMB != first.MemoryMB || j.EstimateS != first.EstimateS {
@@ -244,8 +221,18 @@ func (u *Users) Load(ctx context.Context, patience time.Duration) error {
 // that can end have ended, or ctx does.
 func (u *Users) Run(ctx context.Context, zero time.Time) {
 	var all sync.WaitGroup
+	days, end := context.WithCancel(ctx)
+	defer end()
+	for _, d := range u.datasets {
+		go u.await(days, d, zero)
+	}
 	for _, b := range u.batches {
 		all.Go(func() {
+			for _, j := range b.jobs {
+				for _, name := range j.Inputs {
+					u.await(ctx, u.datasets[u.scenario.Files[u.files[name]].Dataset], zero)
+				}
+			}
 			if b.task == 0 && (flow.Sleep(ctx, time.Until(zero.Add(scenario.Seconds(b.jobs[0].SubmitS)))) != nil || u.submit(ctx, b) != nil) {
 				return // the history has the reason
 			}

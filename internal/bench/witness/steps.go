@@ -10,8 +10,8 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// greet answers a program's first message. It returns nil for a job or step that the scenario lacks.
-func (w *Witness) greet(hello message) (*history.Execution, job.Brief) {
+// greet answers a program's first message, and names the crash that is in the brief. It returns nil for a job or step that the scenario lacks.
+func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
 	attempt, name, _ := strings.Cut(hello.detail, " ")
 	var input, slice string
 	if hello.what == job.HelloStep {
@@ -20,22 +20,32 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief) {
 	}
 	j := w.jobs[scenario.Label(name)]
 	if j == nil || j.Divisible() == (hello.what == job.Hello) {
-		return nil, job.Brief{}
+		return nil, job.Brief{}, crash{}
 	}
 	run := &history.Execution{Job: j.Name, Attempt: attempt, FromS: hello.atS, ResumedS: hello.sleptS}
+	var brief job.Brief
+	var beginS float64
 	switch hello.what {
 	case job.HelloStep:
 		run.Step = new(stepNumber(j, input, slice))
 		if *run.Step == history.NoStep {
-			return nil, job.Brief{}
+			return nil, job.Brief{}, crash{}
 		}
-		step := j.Steps(w.archive)[*run.Step]
-		return run, job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Spans: [][2]int64{{step.Offset, step.Length}}}
+		steps := j.Steps(w.archive)
+		for _, earlier := range steps[:*run.Step] {
+			beginS += earlier.ComputeS
+		}
+		step := steps[*run.Step]
+		ranges := w.archive.Ranges(j, w.archive.File(j.Inputs[step.Input]), step.Offset, step.Length)
+		brief = job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Inputs: 1, Spans: spans(0, ranges)}
 	case job.HelloMerge:
-		run.Step = new(j.StepCount())
-		return run, job.Brief{OutputBytes: int(w.scenario.OutputBytes)}
+		run.Step, brief = new(j.StepCount()), job.Brief{OutputBytes: int(w.scenario.Output(j))}
+	default:
+		brief = w.brief(j)
 	}
-	return run, w.brief(j)
+	due, at := w.nextCrash(j, beginS, brief.Compute.Seconds())
+	brief.CrashAt = at
+	return run, brief, due
 }
 
 func stepNumber(j *scenario.Job, input, slice string) int {

@@ -13,10 +13,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/job"
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -36,6 +38,8 @@ type Witness struct {
 	mu       sync.Mutex
 	attempts map[string]*history.Execution
 	unlogged map[string]bool
+	crashed  map[crash]bool
+	paces    map[int]float64 // by the process id of a pilot
 }
 
 // Listen serves the socket until Close. Time 0 must be set before a job calls.
@@ -46,7 +50,7 @@ func Listen(ctx context.Context, socket string, s *scenario.Scenario, log *histo
 	}
 	w := &Witness{
 		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, archive: s.Archive(), log: log, listener: listener,
-		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{},
+		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{}, crashed: map[crash]bool{}, paces: map[int]float64{},
 	}
 	for i := range s.Jobs {
 		w.jobs[s.Jobs[i].Name] = &s.Jobs[i]
@@ -86,15 +90,66 @@ func (w *Witness) Close(wait time.Duration) (err error) {
 }
 
 func (w *Witness) brief(j *scenario.Job) job.Brief {
-	b := job.Brief{Compute: scenario.Seconds(j.ComputeS), Fails: j.Tag == scenario.TagFails, OutputBytes: int(w.scenario.OutputBytes)}
+	b := job.Brief{Compute: scenario.Seconds(j.ComputeS), Fails: j.Tag == scenario.TagFails, OutputBytes: int(w.scenario.Output(j)), Inputs: len(j.Inputs)}
 	if j.Checkpoints {
 		b.CheckpointBytes = max(1, int(w.scenario.CheckpointBytes))
 	}
-	for _, name := range j.Inputs {
-		offset, length := j.Span(w.archive.File(name).Size)
-		b.Spans = append(b.Spans, [2]int64{offset, length})
+	for i, name := range j.Inputs {
+		b.Spans = append(b.Spans, spans(i, w.archive.Reads(j, w.archive.File(name)))...)
 	}
 	return b
+}
+
+func spans(input int, ranges []scenario.Range) (spans []job.Span) {
+	for _, r := range ranges {
+		spans = append(spans, job.Span{Input: input, Offset: r.Offset, Length: r.Length})
+	}
+	return spans
+}
+
+// A crash is one of a job's.
+type crash struct {
+	job   scenario.Label
+	which int
+}
+
+// nextCrash returns the job's first crash that has yet to happen in a stretch of its compute, and how far into that it comes, or 0.
+func (w *Witness) nextCrash(j *scenario.Job, from, length float64) (crash, time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for i, share := range j.Crashes {
+		if c, at := (crash{j.Name, i}), share*j.ComputeS-from; !w.crashed[c] && at >= 0 && at < length {
+			return c, max(1, scenario.Seconds(at))
+		}
+	}
+	return crash{}, 0
+}
+
+// SetPace says that the programs below a pilot's process compute at that pace.
+func (w *Witness) SetPace(pid int, pace float64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.paces[pid] = pace
+}
+
+// paceOf returns that of the machine whose program has called, or 0 if none has been set.
+func (w *Witness) paceOf(conn *net.UnixConn) float64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	raw, err := conn.SyscallConn()
+	if err != nil || len(w.paces) == 0 {
+		return 0
+	}
+	var pid int
+	_ = raw.Control(func(fd uintptr) {
+		if peer, err := syscall.GetsockoptUcred(int(fd), syscall.SOL_SOCKET, syscall.SO_PEERCRED); err == nil {
+			pid = int(peer.Pid)
+		}
+	})
+	for pid > 1 && w.paces[pid] == 0 {
+		pid = proc.Parent(pid)
+	}
+	return w.paces[pid]
 }
 
 type message struct {
@@ -129,10 +184,12 @@ func (w *Witness) serve(conn net.Conn) {
 		return m, ok
 	}
 	last, _ := next()
-	run, brief := w.greet(last)
+	run, brief, due := w.greet(last)
 	if run == nil {
 		return
 	}
+	run.Pace = w.paceOf(conn.(*net.UnixConn))
+	brief.Pace = run.Pace
 	_, _ = fmt.Fprintln(conn, brief)
 	for alive := true; alive; {
 		var m message
@@ -140,11 +197,16 @@ func (w *Witness) serve(conn net.Conn) {
 		if !alive {
 			m.sleptS = last.sleptS
 			if last.what == job.Work { // it was killed in its sleep
-				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)-gauge.Left().Seconds()))
+				m.sleptS = max(last.sleptS, min(last.sleptS+run.Computes(m.atS)-run.Computes(last.atS), nanoseconds(last.detail)-run.Computes(gauge.Left().Seconds())))
 			}
 		}
 		if m.what == job.Part {
 			run.Parts = append(run.Parts, w.part(w.jobs[run.Job], m.detail))
+		}
+		if m.what == job.Fail && m.detail == job.CrashText {
+			w.mu.Lock()
+			run.Crashed, w.crashed[due] = true, true
+			w.mu.Unlock()
 		}
 		account(run, last, m)
 		last = m
@@ -161,7 +223,7 @@ func account(run *history.Execution, last, m message) {
 	run.ToS, run.ReachedS = m.atS, m.sleptS
 	if slept := m.sleptS - last.sleptS; slept > 0 {
 		run.SleptS += slept
-		run.Busy = append(run.Busy, scenario.Span{From: last.atS, To: last.atS + slept})
+		run.Busy = append(run.Busy, scenario.Span{From: last.atS, To: last.atS + slept/run.Computes(1)})
 	}
 	if took := m.atS - last.atS; last.what == job.Read {
 		run.ReadingS += took
@@ -190,7 +252,7 @@ func (w *Witness) merge(run *history.Execution) {
 		e.ResumedS, e.ReachedS = min(e.ResumedS, run.ResumedS), max(e.ReachedS, run.ReachedS)
 		e.SleptS, e.ReadingS, e.Saves = e.SleptS+run.SleptS, e.ReadingS+run.ReadingS, e.Saves+run.Saves
 		e.Busy, e.Stalls, e.Results = append(e.Busy, run.Busy...), append(e.Stalls, run.Stalls...), append(e.Results, run.Results...)
-		e.Failure = run.Failure
+		e.Failure, e.Crashed = run.Failure, e.Crashed || run.Crashed
 	}
 	w.unlogged[e.Attempt] = true
 	if len(run.Results) > 0 { // written now, in case this machine does not live to Close
