@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/tess/internal/bench/bound"
 	"example.org/tess/internal/bench/generate"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/virtual"
@@ -27,15 +29,31 @@ type simulation struct {
 	Seed     uint   `json:"seed,omitempty"`
 	Policy   string `json:"policy"`
 	*virtual.Result
+	// OverTight is the finish over bound.Tight, if that was asked for.
+	OverTight float64 `json:"finish_over_tight_bound,omitempty"`
+}
+
+func (sim *simulation) run(ctx context.Context, s *scenario.Scenario, o virtual.Options, tight bool) (err error) {
+	var tightS float64
+	if tight {
+		if tightS, err = bound.Tight(s); err != nil {
+			return err
+		}
+	}
+	if sim.Result, err = virtual.Run(ctx, s, o); err == nil && tight {
+		sim.OverTight = sim.FinishS / tightS
+	}
+	return err
 }
 
 func newSimulateCommand() *cobra.Command {
 	var (
-		changed       map[string]string
-		policies      []string
-		seeds         []uint
-		size          generate.Options
-		asJSON, trace bool
+		changed              map[string]string
+		policies             []string
+		seeds                []uint
+		size                 generate.Options
+		asJSON, trace, tight bool
+		model                virtual.Options
 	)
 	cmd := &cobra.Command{
 		Use:   "simulate DIR|NAME...",
@@ -79,13 +97,13 @@ func newSimulateCommand() *cobra.Command {
 							if err != nil {
 								return err
 							}
-							o := virtual.Options{Policy: policy, Weights: weights}
+							o := model
+							o.Policy, o.Weights = policy, weights
 							if trace {
 								o.Sample = func(s virtual.Sample) { printSample(cmd.ErrOrStderr(), s) }
 							}
 							row[i] = simulation{Scenario: name, Seed: seed, Policy: policy}
-							row[i].Result, err = virtual.Run(cmd.Context(), s, o)
-							return err
+							return row[i].run(cmd.Context(), s, o, tight)
 						})
 					}
 				}
@@ -104,6 +122,10 @@ func newSimulateCommand() *cobra.Command {
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
 	addScenarioFlags(cmd, &size)
 	addWeightsFlag(cmd, &changed)
+	f.BoolVar(&tight, "tight-bound", false, "also compare with a bound that counts copies between regions; some seconds a run")
+	f.StringVar(&model.First, "first", "", "hear the pilots of this `region` a moment before the others")
+	f.Int64Var(&model.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
+	f.BoolVar(&model.NearStores, "near-stores", false, "what if outputs were committed on their region's stores, and delivered afterwards")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd
@@ -192,6 +214,13 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 	}
 	printNights(table, rows)
 	for _, row := range rows {
+		if row[0].OverTight > 0 {
+			var tight, over float64
+			for _, run := range row {
+				tight, over = tight+run.OverBound/run.OverTight/float64(len(row)), over+run.OverTight/float64(len(row))
+			}
+			fmt.Fprintf(table, "%s: on average the tight bound is %.3f times the bound, and %s takes %.3f times that\n", row[0].Scenario, tight, row[0].Policy, over)
+		}
 		if out := row[0].LeftOut; len(out) > 0 {
 			fmt.Fprintf(table, "%s has events that the model leaves out: %s\n", row[0].Scenario, strings.Join(slices.Sorted(maps.Keys(out)), ", "))
 		}

@@ -106,3 +106,16 @@ func TestEachArgumentOfAnExtendedScenario(t *testing.T) {
 		}
 	}
 }
+
+// Each region holds one of the job's two files, so 1,000 bytes must cross, over two links of 10. A divisible job needs none to.
+func TestTightCountsCopiesBetweenRegions(t *testing.T) {
+	for slices, want := range []float64{50, 4} {
+		s := grid()
+		s.Files = append(s.Files, scenario.File{Name: "g", Size: 1000, Origin: "o"})
+		s.Warm, s.Jobs[0].Inputs, s.Jobs[0].Slices = []scenario.Warm{{Region: "r", File: "f"}, {Region: "q", File: "g"}}, []string{"f", "g"}, slices
+		s.Bounds = Of(s)
+		if got, err := Tight(s); err != nil || got > want || got < 0.98*want || s.Bounds.FinishS > 8 {
+			t.Errorf("with %d slices: %g beside %g, want %g: %v", slices, got, s.Bounds.FinishS, want, err)
+		}
+	}
+}

@@ -71,6 +71,16 @@ func play(t *testing.T, s *night, o Options) *Result {
 	return r
 }
 
+func TestOneRegionsPilotsCanBeHeardFirst(t *testing.T) {
+	t.Parallel()
+	s, present := ample(), map[int]bool{}
+	s.Regions, s.Sites[1].Region = append(s.Regions, scenario.Region{Name: "q", OnlineAtStart: true, LinkBytesPerS: 1e10, CacheNodes: []scenario.CacheNode{{Name: "d", Bytes: 1e11}}}), "q"
+	play(t, s, Options{First: "q", Sample: func(at Sample) { present[at.Present] = at.Idle[0] == 0 }})
+	if len(present) != 2 || !present[20] {
+		t.Errorf("these many cores were present: %v", present)
+	}
+}
+
 // foresee is an oracle: idle links fetch exactly what jobs will read, as soon as it exists.
 func foresee() func(*world) {
 	next := 0
@@ -230,7 +240,10 @@ func TestNoNightBeatsItsBoundEvenWithOracles(t *testing.T) {
 			}
 			play(t, s, Options{Policy: schedule.Policies()[random.IntN(3)]})
 			eachJob(s, func(j *scenario.Job) { j.EstimateS = j.ComputeS })
-			play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, NearStores: true}, oracle: foresee()})
+			r := play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, NearStores: true}, oracle: foresee()})
+			if tight, err := bound.Tight(s); err != nil || r.FinishS < tight {
+				t.Errorf("it took %.1f s, and the tight bound is %.1f: %v", r.FinishS, tight, err)
+			}
 		})
 	}
 }

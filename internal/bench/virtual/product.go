@@ -25,7 +25,7 @@ type Product struct {
 	NearStores bool
 }
 
-func (p Product) blocks() blocks { return blocks(cmp.Or(p.BlockBytes, content.BlockSize)) }
+func (p Product) blocks() blocks { return blocks(max(1, cmp.Or(p.BlockBytes, content.BlockSize))) }
 
 // The grid's timers, in leases.
 const (

@@ -11,8 +11,10 @@ package virtual
 import (
 	"container/heap"
 	"context"
+	"fmt"
 	"math"
 	"runtime"
+	"slices"
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
@@ -27,6 +29,10 @@ type Options struct {
 	Latency float64
 	// Sample, if set, is called about a hundred times per lower bound.
 	Sample func(Sample)
+	// First, if set, names a region whose pilots are heard a quarter of a lease before the others, as some always are on a real grid.
+	// What the planner decides in that moment can double a night. It is off so that older results stand; try
+	// each region when a replay is slower than its model. See journal/heavy-night.md.
+	First string
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
@@ -94,7 +100,17 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		return nil, err
 	}
 	w.warmCaches()
-	for _, m := range s.Timeline() {
+	moves := s.Timeline()
+	if o.First != "" {
+		if w.byName[o.First] == nil {
+			return nil, fmt.Errorf("the scenario has no region called %q", o.First)
+		}
+		late := moves[0]
+		moves[0].Nodes = slices.DeleteFunc(slices.Clone(late.Nodes), func(p string) bool { return w.pilots[p].region.name != o.First })
+		late.TimeS = w.lease / 4
+		moves = append(moves, late)
+	}
+	for _, m := range moves {
 		w.at(m.TimeS, func() { w.move(m) })
 	}
 	if s.ScoredFromS > 0 {
