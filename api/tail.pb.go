@@ -420,7 +420,7 @@ func (x *TailAck) GetWantsState() bool {
 // TailPart is one message of a transfer, and one record of a stored state.
 type TailPart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Standing      *TailStanding          `protobuf:"bytes,1,opt,name=standing,proto3" json:"standing,omitempty"` // first, and alone. Rebase gives only leader and base
+	Standing      *TailStanding          `protobuf:"bytes,1,opt,name=standing,proto3" json:"standing,omitempty"` // first, and alone. Rebase gives only leader, committed and base
 	State         []byte                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`       // the next piece
 	End           bool                   `protobuf:"varint,3,opt,name=end,proto3" json:"end,omitempty"`          // of the state
 	Entries       []*TailEntry           `protobuf:"bytes,4,rep,name=entries,proto3" json:"entries,omitempty"`

@@ -13,9 +13,10 @@ import (
 func (s *connections) refusingOldGrids(tasks api.TasksClient) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-			switch req.Any().(type) {
+			switch r := req.Any().(type) {
 			case *api.SubmitRequest, *api.MergeRequest, *api.ControlRequest, *api.AddDatasetRequest, *api.IssueTokenRequest:
-				if s.recent.Load() {
+				// Other tokens mean the same to every release, and a grid with no store must issue one while it answers no such call.
+				if token, ok := r.(*api.IssueTokenRequest); s.recent.Load() || ok && token.GetOnlyUser() == "" {
 					break
 				}
 				if _, err := tasks.Recall(ctx, new(api.RecallRequest)); connect.CodeOf(err) == connect.CodeUnimplemented {

@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/matchmaker"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/dial"
@@ -91,11 +92,12 @@ func saveBackup(cmd *cobra.Command, path string, write func(io.Writer) error) er
 
 func newRestoreCommand() *cobra.Command {
 	var dir, name, address, out string
+	var from logtail.Options
 	cmd := &cobra.Command{
 		Use:   "restore FILE --dir DIR --address HOST:PORT",
 		Short: "Make a first matchmaker's folder from a backup",
-		Long: "Make a first matchmaker's folder from a backup. Stop every old matchmaker first.\n" +
-			"The others then join with empty folders. Stores, caches and pilots may keep running.",
+		Long: "Make a first matchmaker's folder from any backup of the grid, and from the log that the stores have kept since.\n" +
+			"Stop every old matchmaker first. The stores must run, and caches and pilots may. The other matchmakers then join with empty folders.",
 		Args: wantArgs(1, 1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if _, err := os.Stat(out); out != "" && !errors.Is(err, fs.ErrNotExist) {
@@ -106,7 +108,7 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			defer backup.Close()
-			state, err := matchmaker.Restore(dir, name, address, backup)
+			state, found, err := matchmaker.Restore(cmd.Context(), dir, name, address, backup, from)
 			if err != nil {
 				return fmt.Errorf("restore %s: %w", args[0], err)
 			}
@@ -116,8 +118,8 @@ func newRestoreCommand() *cobra.Command {
 					return err
 				}
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Restored. Next:\n  tess matchmaker --dir %s --advertise %s\n"+
-				"and then start the other matchmakers with empty folders.\n", dir, address)
+			fmt.Fprintf(cmd.ErrOrStderr(), "%s Next:\n  tess matchmaker --dir %s --advertise %s\n"+
+				"and then start the other matchmakers with empty folders.\n", describeRestore(found), dir, address)
 			return nil
 		},
 	}
@@ -125,7 +127,23 @@ func newRestoreCommand() *cobra.Command {
 	f.StringVar(&dir, "dir", "", "the matchmaker's new `folder`")
 	f.StringVar(&address, "address", "", "the `HOST:PORT` at which others will reach it; running nodes know only the old matchmakers'")
 	f.StringVar(&name, "name", "matchmaker-0", "its name")
-	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`; needed if the key was rotated since the backup")
+	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`")
+	f.StringSliceVar(&from.Addresses, "store", nil, "the `HOST:PORT` of a store, if the backup knows none that runs")
+	f.StringSliceVar(&from.Without, "without", nil, "do without the store of this `NAME`, which is lost")
+	f.BoolVar(&from.BackupOnly, "backup-only", false, "forget all that came after the backup")
+	f.DurationVar(&from.Patience, "timeout", 15*time.Second, "how long to wait for a store")
+	f.StringVar(&from.Proxy, "proxy", "", "an HTTP proxy's `URL`, for reaching the stores (default: HTTPS_PROXY)")
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
 	return cmd
+}
+
+func describeRestore(found *logtail.Recovered) string {
+	const skipped = "so ids skip ahead, and jobs that were running run again."
+	switch {
+	case found.Whole:
+		return fmt.Sprintf("Restored, with the log that %s has kept: nothing that anybody was told is lost.", found.From)
+	case found.From != "":
+		return fmt.Sprintf("Restored, with the log that %s has kept. The grid may have gone further, %s", found.From, skipped)
+	}
+	return "Restored the backup alone. Whatever came after it is forgotten, " + skipped
 }

@@ -20,7 +20,7 @@ func TestRunningServersBringBackWhatABackupLacks(t *testing.T) {
 	g.Run("admin", "key", "rotate") // so the servers' own tokens are no good afterwards
 	g.Eventually("a store has the new key", func() bool { return len(node.SavedDirectory(g.Process("store-0").Dir).GetKeyIds()) == 2 })
 
-	restoreFrom(t, g, "b")
+	goBackTo(t, g, "b")
 	alice.Run("submit", "--wait", "--", "true")
 	refuses(t, bob, "banned", "submit", "--", "true")
 	if _, err := g.Admin.As(lost.GetToken()).Tasks.ListTasks(t.Context(), new(api.ListTasksRequest)); err == nil || !strings.Contains(err.Error(), "revoked") {

@@ -37,6 +37,7 @@ func guards(t *testing.T) map[string]guard {
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
 		"Dispatch": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Handouts": {"r0-relay-0", auth.Relay, "cache"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
+		"Tail": {"store-0", auth.Store, "matchmaker"}, "Tail.Look": {"store-0", auth.Store, ""}, "Tail.Fetch": {"store-0", auth.Store, ""}, // these take only the authority's pass
 	}
 	all := map[string]guard{
 		"POST /replica/messages":        central("matchmaker"),

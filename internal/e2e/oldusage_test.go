@@ -224,7 +224,7 @@ func TestPromisesHoldForOldUsage(t *testing.T) {
 				for _, name := range named(a.Grid, "matchmaker") { // their old disks are of another group from now on
 					a.check(os.RemoveAll(filepath.Join(a.copies, name)))
 				}
-				a.restore(backup)
+				a.restore(backup, "--backup-only")
 				strikeLeader()
 				a.awaitMove()
 			}

@@ -242,12 +242,18 @@ func TestMatchmakersComeBackFromAFullStop(t *testing.T) {
 	l.audit(l.tasks...)
 }
 
-func restoreFrom(t *testing.T, g *gridtest.Grid, backup string) {
+// goBackTo restores a backup without the log that the stores have kept since, as when they have lost it.
+func goBackTo(t *testing.T, g *gridtest.Grid, backup string) {
+	t.Helper()
+	restoreFrom(t, g, backup, "--backup-only")
+}
+
+func restoreFrom(t *testing.T, g *gridtest.Grid, backup string, flags ...string) {
 	t.Helper()
 	members := named(g, "matchmaker")
 	wipe(t, g, members...)
 	first := g.Process(members[0])
-	g.Run("admin", "restore", backup, "--dir", first.Dir, "--name", first.Name, "--address", first.Address)
+	g.Run(append([]string{"admin", "restore", backup, "--dir", first.Dir, "--name", first.Name, "--address", first.Address}, flags...)...)
 	startNodes(t, g, members...)
 	awaitHealthy(g)
 }
@@ -280,7 +286,7 @@ func TestBackupRestoresOntoEmptyDisks(t *testing.T) {
 		must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: after})),
 	}
 
-	restoreFrom(t, g, "grid.backup")
+	goBackTo(t, g, "grid.backup")
 	newest, _ := l.complete()
 	if newest <= after {
 		t.Errorf("task %d came after task %d", newest, after)

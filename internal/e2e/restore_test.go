@@ -47,7 +47,7 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 	upload("old", "two")
 	upload("new", "two")
 
-	restoreFrom(t, g, "b")
+	goBackTo(t, g, "b")
 	upload("old", "three")
 	upload("new", "three")
 	finish()
@@ -82,7 +82,7 @@ func restoreAfterRemoval(t *testing.T, killed int) {
 	}
 	members := named(g, "matchmaker")
 	wipe(t, g, members...)
-	g.Run("admin", "restore", "b", "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
+	g.Run("admin", "restore", "b", "--backup-only", "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
 	startNodes(t, g, append(members, named(g, "store")[:killed]...)...)
 	awaitHealthy(g)
 	refuses(t, g, "no task", "status", kept)

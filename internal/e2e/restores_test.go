@@ -11,7 +11,7 @@ import (
 )
 
 // A backup is taken while jobs are in pieces. Their owners go on, and finish, hold, cancel or remove them. Then every
-// matchmaker's disk is lost, and the backup is restored under running pilots, of which some fail.
+// matchmaker's disk is lost, and the backup alone is restored under running pilots, of which some fail.
 func TestPromisesHoldAcrossRestores(t *testing.T) {
 	fates := []string{"leave", "finish", "hold", "finish and remove", "cancel and remove"}
 	tr := trial{grid: gridtest.Start(t, smallCaches()), stories: make([]func(*physicist), len(fates)), sights: []string{sawCut}}
@@ -32,10 +32,10 @@ func TestPromisesHoldAcrossRestores(t *testing.T) {
 			n.record.note("back up")
 			n.Run("admin", "backup", "backup")
 			phase((*spanning).afterBackup)
-			n.restore("backup")
+			n.restore("backup", "--backup-only")
 			if n.rand.IntN(3) == 0 { // the first restore is itself forgotten
 				phase((*spanning).submitInVain)
-				n.restore("backup")
+				n.restore("backup", "--backup-only")
 			}
 			phase((*spanning).afterRestore)
 			n.replace(n.pick(named(n.Grid, "store")...))
@@ -44,7 +44,7 @@ func TestPromisesHoldAcrossRestores(t *testing.T) {
 	})
 }
 
-func (n *nemesis) restore(backup string) {
+func (n *nemesis) restore(backup string, flags ...string) {
 	n.record.note("restore")
 	n.record.see("restore")
 	members := named(n.Grid, "matchmaker")
@@ -56,7 +56,7 @@ func (n *nemesis) restore(backup string) {
 		n.fail("kill", 0, n.shuffled(named(n.Grid, "store"))[n.rand.IntN(3):]...)
 	}
 	first := n.Process(n.pick(members...))
-	n.Run("admin", "restore", backup, "--dir", first.Dir, "--name", first.Name, "--address", first.Address)
+	n.Run(append([]string{"admin", "restore", backup, "--dir", first.Dir, "--name", first.Name, "--address", first.Address}, flags...)...)
 	startNodes(n.t, n.Grid, members...)
 }
 

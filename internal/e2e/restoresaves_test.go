@@ -39,7 +39,7 @@ func TestAJobOfAChainResumesNoSaveThatARestoreForgot(t *testing.T) {
 	g.Run("release", first)
 	await("the second task saves", func(a *api.Attempt) bool { return a.GetUsage().GetSaves() > 0 })
 
-	restoreFrom(t, g, "b")
+	goBackTo(t, g, "b")
 	g.Run("release", first)
 	await("the second task runs again", func(a *api.Attempt) bool { return a.GetUsage().GetWallS() > 0 })
 	pilot := named(g, localgrid.Pilot)[0]

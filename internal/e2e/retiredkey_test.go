@@ -92,6 +92,6 @@ func restoreWithNewAdmin(t *testing.T, g *gridtest.Grid, members []string) {
 	if err := os.Remove(config); err != nil {
 		t.Fatal(err)
 	}
-	g.Run("admin", "restore", "b", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
+	g.Run("admin", "restore", "b", "--backup-only", "--dir", first.Dir, "--name", first.Name, "--address", first.Address, "--save", config)
 	g.Admin = g.Admin.As(must(client.LoadConfig(config)).Token)
 }

@@ -160,6 +160,8 @@ func testUpgrade(t *testing.T, commit string) {
 		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
+	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old) })
+
 	if commit == release05 {
 		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
 	}

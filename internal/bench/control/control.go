@@ -175,13 +175,13 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 var errFinished = errors.New("finished")
 
 func (r *run) measure(ctx context.Context, background *errgroup.Group) (err error) {
+	if r.fleet, err = newFleet(ctx, r.Options, r.grid, background); err != nil { // first, since users are answered only once its stores run
+		return err
+	}
 	if r.users, err = newUsers(ctx, r.Options, r.grid.admin); err != nil {
 		return err
 	}
 	if err := r.startCaches(ctx, background); err != nil {
-		return err
-	}
-	if r.fleet, err = newFleet(ctx, r.Options, r.grid, background); err != nil {
 		return err
 	}
 	if err := r.fill(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
+	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/platform/node"
 )
@@ -104,6 +105,9 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 	}
 	if err == nil {
 		n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Holdings: "made up"} })
+		if role == api.Role_ROLE_STORE { // it has no outputs, but syncs the log as any store does
+			tail.Mount(n)
+		}
 		background.Go(func() error {
 			defer n.Close()
 			return n.Serve(ctx)

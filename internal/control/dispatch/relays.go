@@ -175,6 +175,10 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 	if rest := answers[len(resp.GetAnswers()):]; len(rest) > 0 {
 		r.post(func() { rel.outbox = slices.Concat(rest, rel.outbox) })
 	}
+	// Or a restore could give an attempt's number twice. The pull itself succeeds, so pilots keep their leases while the stores are away, and ask again.
+	if len(resp.GetAnswers()) > 0 && s.cfg.Kept != nil && s.cfg.Kept(ctx) != nil {
+		resp.Answers = nil
+	}
 	return resp, nil
 }
 

@@ -29,12 +29,14 @@ func furthest(heard map[string]*api.TailStanding) (names []string) {
 	return names
 }
 
-// outruns reports whether a backup has all that a store has, and more. One that was saved from an old disk can be further, and lack that.
-func (backup source) outruns(s *api.TailStanding) bool {
-	if backup.ledger.GetSuccession() != nil || backup.at.Compare(s.GetLast()) <= 0 {
-		return false
+// outruns reports whether a backup has all that the stores have, and more. One that was saved from an old disk can be further, and lack that.
+func (backup source) outruns(heard map[string]*api.TailStanding) bool {
+	for _, s := range heard {
+		if backup.at.Compare(s.GetLast()) <= 0 || backup.at.CompareGroup(s.GetCommitted()) == 0 && backup.ledger.lacks(s.Committed, backup.at) {
+			return false
+		}
 	}
-	return backup.at.CompareGroup(s.GetLast()) > 0 || backup.at.CompareGroup(s.GetCommitted()) != 0 || !backup.ledger.lacks(s.Committed, backup.at)
+	return backup.ledger.GetSuccession() == nil
 }
 
 // successor returns the ledger of the group that goes on from a state. floor is an epoch above those that only unheard stores know.

@@ -216,8 +216,7 @@ func alreadyGrown() <-chan struct{} {
 func (f *feeder) next(keeps bool, after *api.TailPoint) (*api.TailAppend, error) {
 	self, small := f.office.self, f.Log.Small() // first, so that the entry by which the group has grown is among the committed
 	committed, err := f.Log.Committed(self.Term)
-	m := &api.TailAppend{Leader: self, Committed: self.At(self.Term, committed)}
-	m.Committed.Run = self.Run
+	m := &api.TailAppend{Leader: self, Committed: f.office.committed(committed)}
 	if err != nil || !keeps || after == nil {
 		return m, err
 	}
@@ -251,7 +250,7 @@ func (f *feeder) sendState(ctx context.Context) (base *api.TailPoint, err error)
 		}
 		base = f.office.self.At(term, index)
 		out = bufio.NewWriterSize(&stateWriter{stream: stream, sealer: f.sealer, base: base}, piece)
-		return out, stream.Send(&api.TailPart{Standing: &api.TailStanding{Leader: f.office.self, Base: base}})
+		return out, stream.Send(&api.TailPart{Standing: &api.TailStanding{Leader: f.office.self, Committed: f.office.committed(index), Base: base}})
 	})
 	if err == nil {
 		err = out.Flush()

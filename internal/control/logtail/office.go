@@ -184,6 +184,13 @@ func (o *office) resume(s *api.TailStanding, holds func(term, index uint64) bool
 	return nil
 }
 
+// committed returns the point at which this leader has committed an entry of its own term.
+func (o *office) committed(index uint64) *api.TailPoint {
+	p := o.self.At(o.self.Term, index)
+	p.Run = o.self.Run
+	return p
+}
+
 // limit returns the last entry that may be sent. A small group's disks may all be put back, so its entries go out as committed ones:
 // its next leader would otherwise take a told entry that it lacks for one that nobody needs, and overwrite it.
 func limit(small bool, committed uint64) uint64 {

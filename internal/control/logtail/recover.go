@@ -202,7 +202,7 @@ func (v *survey) silence() error {
 // take returns the furthest state of those that have been heard.
 func (v *survey) take(ctx context.Context, backup *State, replay Replay) (*Recovered, error) {
 	names := furthest(v.heard)
-	if len(names) == 0 || backup.source().outruns(v.heard[names[0]]) {
+	if len(names) == 0 || backup.source().outruns(v.heard) {
 		return &Recovered{State: backup}, nil
 	}
 	failures := map[string]error{}

@@ -150,7 +150,7 @@ func (s *Service) Problems() (problems []string, behind string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.ledger.GetRequired() {
+	if o == nil || !o.ledger.GetRequired() || len(o.stores) == 0 { // the matchmakers of a new grid are checked before any store joins
 		return nil, ""
 	}
 	if err := o.stalled(); err != nil {

@@ -314,8 +314,7 @@ func (w *world) feed(l *leader, store *simStore) {
 func (w *world) send(l *leader, name string, s *session) {
 	m := &api.TailAppend{Leader: l.self}
 	if l.office.inOffice() {
-		m.Committed = l.self.At(l.self.Term, l.committed)
-		m.Committed.Run = l.self.Run
+		m.Committed = l.office.committed(l.committed)
 	}
 	if l.office.keeps(name) {
 		if s.after.GetIndex() < l.compacted {
@@ -336,7 +335,7 @@ func (w *world) send(l *leader, name string, s *session) {
 
 func (w *world) rebase(l *leader, store *simStore, base *api.TailPoint) error {
 	state, _ := binary.Append(nil, binary.BigEndian, l.group.ids(base.Index))
-	parts := []*api.TailPart{{Standing: &api.TailStanding{Leader: l.self, Base: base}}, {State: state}, {End: true}}
+	parts := []*api.TailPart{{Standing: &api.TailStanding{Leader: l.self, Committed: l.office.committed(base.Index), Base: base}}, {State: state}, {End: true}}
 	head, err := tail.Receive(store.fs, tail.Folder, func() (*api.TailPart, error) {
 		if len(parts) == 0 {
 			return nil, io.ErrUnexpectedEOF
@@ -380,7 +379,7 @@ func (w *world) restore(without *simStore) *group {
 		}
 	}
 	from := pick(w.rand, w.backups)
-	if names := furthest(heard); len(names) > 0 && !from.outruns(heard[names[0]]) {
+	if names := furthest(heard); len(names) > 0 && !from.outruns(heard) {
 		name := pick(w.rand, names)
 		from = saved{source{heard[name].Last, &Ledger{Required: true}}, fetch(disks[name])}
 	} else if len(names) > 0 {

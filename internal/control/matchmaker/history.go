@@ -71,7 +71,7 @@ func (g *historyGuard) admit(w http.ResponseWriter, r *http.Request) (http.Respo
 	case caller.Role == api.Role_ROLE_MATCHMAKER:
 		return w, g.checkMember(caller.Name, seen)
 	}
-	return &markingWriter{ResponseWriter: w, log: g.log}, g.checkServer(r.Context(), caller, seen)
+	return g.marking(w), g.checkServer(r.Context(), caller, seen)
 }
 
 func (g *historyGuard) lacks(ctx context.Context, m *api.Mark) (bool, error) {
@@ -162,37 +162,12 @@ func (g *historyGuard) mostObject(name string) bool {
 	return objecting > max(1, servers/2)
 }
 
-// A markingWriter takes the mark as the answer begins, so that it covers all that the answer tells.
-type markingWriter struct {
-	http.ResponseWriter
-	log    *replica.Replica
-	marked bool
+// marking takes the mark as the answer begins, so that it covers all that the answer tells.
+func (g *historyGuard) marking(w http.ResponseWriter) http.ResponseWriter {
+	return checkedWriter{w, sync.OnceValue(func() error {
+		if m := registry.Mark(g.log); m.Term != 0 {
+			api.SetHistory(w.Header(), &api.History{Newest: m})
+		}
+		return nil
+	})}
 }
-
-func (w *markingWriter) mark() {
-	if w.marked {
-		return
-	}
-	w.marked = true
-	if m := registry.Mark(w.log); m.Term != 0 {
-		api.SetHistory(w.Header(), &api.History{Newest: m})
-	}
-}
-
-func (w *markingWriter) WriteHeader(code int) {
-	w.mark()
-	w.ResponseWriter.WriteHeader(code)
-}
-
-func (w *markingWriter) Write(p []byte) (int, error) {
-	w.mark()
-	return w.ResponseWriter.Write(p)
-}
-
-// Flush is what Connect looks for before it streams.
-func (w *markingWriter) Flush() {
-	w.mark()
-	_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
-}
-
-func (w *markingWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -42,7 +43,7 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 	if err != nil {
 		return nil, "", err
 	}
-	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd)
+	_, err = replica.Bootstrap(newMachines().config(dir, name, address), cmd, upgradeCommand(), logtail.Founding())
 	return state, token, err
 }
 

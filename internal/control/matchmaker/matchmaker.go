@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/dispatch"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
@@ -28,10 +29,11 @@ import (
 type machines struct {
 	registry *registry.Machine
 	queue    *queue.Queue
+	tail     *logtail.Machine
 }
 
 func newMachines() machines {
-	return machines{registry: registry.NewMachine(), queue: queue.New()}
+	return machines{registry: registry.NewMachine(), queue: queue.New(), tail: new(logtail.Machine)}
 }
 
 func (m machines) config(dir, name, address string) replica.Config {
@@ -39,6 +41,7 @@ func (m machines) config(dir, name, address string) replica.Config {
 		Dir: filepath.Join(dir, "replica"), Name: name, Address: address,
 		Machines: map[byte]replica.Machine{
 			registry.Tag: m.registry, registry.CredentialsTag: registry.Credentials{}, catalog.Tag: catalog.New(), queue.Tag: m.queue,
+			logtail.Tag: m.tail,
 		},
 	}
 }
@@ -73,8 +76,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	forward := newForwarder(n, log, m.registry)
 	defer forward.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log, m.queue)
+	tail := logtail.New(logtail.Config{Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known)})
+	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
-		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(h, auth.Control, roles...)))
+		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(onceKept(tail, h), auth.Control, roles...)))
 	}
 	members.Mount(handle)
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
@@ -84,13 +89,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	storeProbe, originProbe := probe{api.Role_ROLE_STORE, n.Directory, toStores}, probe{api.Role_ROLE_ORIGIN, n.Directory, toOrigins}
 	quorum{n, log, m.registry, storeProbe, originProbe}.mount(forward, members)
 	path, h := members.Login()
-	n.Mux.Handle(path, forward.leaderOnly(h))
+	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	auditor := newAuditor(n, log, stores)
 	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
-	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known})
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await})
 	dispatcher.Mount(handle)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
@@ -103,7 +108,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}
-	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem}
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, origins: toOrigins, auditor: auditor, stranded: stranded.Problem, tail: tail}
 	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
@@ -118,12 +123,17 @@ func Run(ctx context.Context, n *node.Node) error {
 			return nil
 		},
 		func(ctx context.Context) error {
+			keepConnected(ctx, "", func() []string { return api.Addresses(n.Directory().Servers(api.Role_ROLE_STORE, "")) }, tail.Transport())
+			return nil
+		},
+		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
 				stores := reach{n.Directory, cutOffFromStores, storeProbe.count, view.storesReachedBy, nil, log.HandOver}
 				disk := room{users.Disk, members.Nodes, stores.fallsShort, log.HandOver}
 				origins := reach{n.Directory, cutOffFromOrigins, originProbe.count, view.originsReachedBy, disk.unfit, log.HandOver}
 				err := runLoops(ctx,
+					tail.Lead,
 					users.Lead,
 					stranded.Lead,
 					func(ctx context.Context) {

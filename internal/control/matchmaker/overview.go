@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/placement"
@@ -24,6 +25,7 @@ type overview struct {
 	origins http.RoundTripper
 	auditor *auditor
 	members *registry.Service
+	tail    *logtail.Service
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
 	// stranded says why the origins that are down or draining cannot be done without, if so.
@@ -101,7 +103,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found.troubles = o.members.Troubles()
 	found.policy = placement.Of(o.node.Directory())
 	state.Leader, state.Warnings = found.group.Leader, findWarnings(state.Nodes, found.policy)
-	return state, findProblems(state, found, time.Now()), nil
+	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil
 }
 
 func leaderDesc() *prometheus.Desc {

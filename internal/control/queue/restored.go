@@ -12,6 +12,8 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
+// All this is for a restore that lacks some store's log, or is told to do without. One that has it all goes on as a new leader would.
+
 // A jump moves counters past all that other histories of the grid can have used, if none rises faster than its rate.
 //
 // Any number of restores, of any backups, may have come between this backup and now. So a counter is set by the grid's age,
@@ -123,7 +125,7 @@ func (s *step) forgetUnused(id uint64) {
 	s.charge(s.user(r.GetUser()), -r.GetSize())
 }
 
-// EncodeRestored marshals the command that must be the first after a backup is restored.
+// EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
 func EncodeRestored(founded time.Time) ([]byte, error) {
 	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli()}}})
 }

@@ -15,6 +15,7 @@ import (
 type Restorer struct {
 	*Machine
 	Dir, Name, Address string
+	StoresEpoch        uint64 // of the newest directory that a store has
 }
 
 // Apply implements replica.Machine.
@@ -26,7 +27,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	next.mend()
 	// Running nodes may hold directories newer than the backup, and the higher epoch wins.
 	d := next.Directory
-	next.Lost = &Lost{AfterEpoch: d.Epoch, BeforeEpoch: max(d.Epoch+1, uint64(now.UnixMilli())), NewestKey: d.KeyIds[0], AdminToken: newTokenID()}
+	next.Lost = &Lost{AfterEpoch: d.Epoch, BeforeEpoch: max(d.Epoch+1, r.StoresEpoch+1, uint64(now.UnixMilli())), NewestKey: d.KeyIds[0], AdminToken: newTokenID()}
 	d.Epoch = next.Lost.BeforeEpoch
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err

@@ -30,6 +30,7 @@ import (
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/data/stripe"
+	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
@@ -51,6 +52,7 @@ type server struct {
 	*node.Node
 	cfg    Config
 	disk   *packs.Store
+	tail   *tail.Server
 	peers  *liveness.Client
 	client *storeclient.Client // for plain callers
 	trees  memberTrees
@@ -93,7 +95,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.repairWarnings.Interval = 10 * time.Second
 	s.trees.members, s.tickets.rounds = map[string]member{}, map[string]round{}
-	s.probes, s.readings = newRounds(), newRounds()
+	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)
 	} else if err != nil {
@@ -122,7 +124,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run, s.tail.Run)
 }
 
 func (s *server) open(ctx context.Context) (err error) {
@@ -130,7 +132,7 @@ func (s *server) open(ctx context.Context) (err error) {
 		return err
 	}
 	s.disk, err = packs.Open(packs.Config{
-		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync,
+		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync, Spare: s.tail.Headroom,
 		Fatal: func(err error) {
 			s.Log.Error("stopping", "error", s.Restart(ctx, err))
 			os.Exit(1) // the index cannot be closed

@@ -115,7 +115,9 @@ func (c *Chain) MayRebase(leader, base *api.TailPoint) (news bool, err error) {
 }
 
 // Rebase takes a committed state. The entries after it stay, if they follow from it.
-func (c *Chain) Rebase(base *api.TailPoint) {
+func (c *Chain) Rebase(head *api.TailStanding) {
+	c.take(&api.TailAppend{Leader: head.Leader, Committed: head.Committed})
+	base := head.Base
 	first := []term{{base.Term, base.Index}}
 	if c.Holds(base) {
 		c.terms = append(first, slices.DeleteFunc(c.terms, func(t term) bool { return t.first <= base.Index })...)

@@ -60,9 +60,8 @@ func Open(files vfs.FS, dir string) (*Disk, error) {
 	if slices.Contains(names, stateFile) {
 		d.stateSize, err = d.load(stateFile, func(r io.Reader) error {
 			return eachRecord(r, func(p *api.TailPart) bool {
-				if base := p.GetStanding().GetBase(); base != nil {
-					d.chain.Rebase(base)
-					d.chain.leader = p.Standing.Leader
+				if p.GetStanding().GetBase() != nil {
+					d.chain.Rebase(p.Standing)
 				}
 				return false
 			})
@@ -270,7 +269,7 @@ func (d *Disk) Rebase(head *api.TailStanding) error {
 	if err := errors.Join(d.fs.Rename(d.path(incoming), d.path(stateFile)), d.sync(d.dir)); err != nil {
 		return err
 	}
-	d.chain.Rebase(head.Base)
+	d.chain.Rebase(head)
 	d.stateSize = info.Size()
 	return d.prune()
 }

@@ -82,6 +82,32 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
 	}
+	return g.adopt()
+}
+
+// PrepareCentre makes a grid of only matchmakers and stores, and starts none of them.
+func PrepareCentre(t testing.TB, matchmakers, stores int) *Grid {
+	t.Helper()
+	g := &Grid{t: t, program: Build(t), Work: t.TempDir()}
+	spec := localgrid.Spec{Layout: new(api.Layout), Program: []string{g.program}}
+	for i := range matchmakers {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker"})
+	}
+	for i := range stores {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("store-", i), Role: "store", Site: fmt.Sprint("central-", i)})
+	}
+	var err error
+	if g.Grid, err = localgrid.Prepare(t.TempDir(), spec); err != nil {
+		t.Fatal(err)
+	}
+	return g.adopt()
+}
+
+// adopt has the grid end with the test, and gives it an admin.
+func (g *Grid) adopt() *Grid {
+	t := g.t
+	t.Helper()
+	var err error
 	t.Cleanup(func() {
 		g.checkLogs()
 		if t.Failed() {

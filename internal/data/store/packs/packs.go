@@ -58,6 +58,7 @@ type Config struct {
 	Dir      string
 	Capacity int64 // bytes of objects; 0 leaves the disk as the only limit
 	Log      *slog.Logger
+	Spare    func() int64 // if set, bytes of the disk that must stay free for others
 
 	// Sync makes a file or directory durable; nil means (*os.File).Sync. It
 	// lets a test see exactly what a power cut would keep.
@@ -236,6 +237,9 @@ func (s *Store) Usage() (Usage, error) {
 		return Usage{}, err
 	}
 	reserve := min(max(disk.TotalBytes/200, 16<<20), 4<<30)
+	if s.cfg.Spare != nil {
+		reserve += uint64(s.cfg.Spare())
+	}
 	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Arriving: s.arriving.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
 	if s.cfg.Capacity > 0 {
 		u.Free = min(u.Free, s.cfg.Capacity-u.Bytes)

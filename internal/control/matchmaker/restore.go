@@ -1,0 +1,103 @@
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/tess/internal/control/logtail"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dirlock"
+)
+
+// Restore makes dir, which must be empty, the first matchmaker of the grid in a backup, as far on as the stores know it.
+func Restore(ctx context.Context, dir, name, address string, backup io.Reader, from logtail.Options) (_ *registry.State, _ *logtail.Recovered, err error) {
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return nil, nil, fmt.Errorf("a matchmaker's address must be HOST:PORT: %w", err)
+	}
+	lock, err := dirlock.Dir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer lock.Close()
+	if entries, err := os.ReadDir(dir); err != nil {
+		return nil, nil, err
+	} else if len(slices.DeleteFunc(entries, dirlock.Own)) > 0 {
+		return nil, nil, fmt.Errorf("%s is not empty; a restore needs a new folder", dir)
+	}
+	defer func() {
+		if err != nil { // the folder was empty, and is left so for the next try
+			entries, _ := os.ReadDir(dir)
+			for _, e := range slices.DeleteFunc(entries, dirlock.Own) {
+				err = errors.Join(err, os.RemoveAll(filepath.Join(dir, e.Name())))
+			}
+		}
+	}()
+	scratch := scratch(filepath.Join(dir, "restoring"))
+	if err := os.Mkdir(string(scratch), 0o700); err != nil {
+		return nil, nil, err
+	}
+	saved, err := scratch.replay(backup, func(func([]*replica.Entry, error) bool) {})
+	if err != nil {
+		return nil, nil, err
+	}
+	found, err := logtail.Recover(ctx, saved, from, scratch.replay)
+	if err != nil {
+		return nil, nil, err
+	}
+	first := []replica.Command{upgradeCommand(), {Tag: registry.Tag}, found.Successor.Founding()}
+	if !found.Whole {
+		if first[0].Data, err = skipLostHistory(found.Registry); err != nil {
+			return nil, nil, err
+		}
+		first = append(first, upgradeCommand())
+	}
+	state, err := os.Open(found.File)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer state.Close()
+	m := newMachines()
+	cfg := m.config(dir, name, address)
+	cfg.Machines[registry.Tag] = registry.Restorer{Machine: m.registry, Dir: dir, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
+	if _, err = replica.Restore(cfg, state, first...); err != nil {
+		return nil, nil, err
+	}
+	return m.registry.State(), found, os.RemoveAll(string(scratch))
+}
+
+// skipLostHistory returns the queue's command for a state past which the grid may have gone. Only the clock can bound how far.
+func skipLostHistory(grid *registry.State) ([]byte, error) {
+	founded, err := auth.Founded(grid.GetCaCertificate())
+	if err != nil {
+		return nil, fmt.Errorf("the backup describes no grid: %w", err)
+	}
+	if now := time.Now(); !now.After(founded) {
+		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that lacks a store's log needs a right clock", now.Format(time.DateTime))
+	}
+	return queue.EncodeRestored(founded)
+}
+
+// A scratch is the folder in which a restore builds states.
+type scratch string
+
+func (s scratch) replay(state io.Reader, entries iter.Seq2[[]*replica.Entry, error]) (*logtail.State, error) {
+	out, err := os.CreateTemp(string(s), "state")
+	if err != nil {
+		return nil, err
+	}
+	m := newMachines()
+	cfg := m.config(string(s), "", "")
+	at, err := replica.Replay(cfg, state, entries, out)
+	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State()}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
+}

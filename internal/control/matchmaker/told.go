@@ -1,0 +1,141 @@
+package matchmaker
+
+import (
+	"context"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/logtail"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/dial"
+)
+
+// A keeper is what onceKept needs of logtail.Service.
+type keeper interface {
+	Await(context.Context) error
+	Stalled() error
+}
+
+// A telling is what a call's answer does while the stores lack what it may reflect.
+type telling int
+
+const (
+	waits      telling = iota // and fails if they cannot take it. A call that is not named below does this
+	waitsIfAny                // goes out if they cannot, since an admin needs it to bring stores in
+	goesOut
+)
+
+func tellingOf(path string) telling {
+	switch service, _, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/"); {
+	case service == api.AdminName:
+		return waitsIfAny
+	case service == api.GridName, service == api.OverviewName: // stores join by the one, and the other says what is wrong
+		return goesOut
+	case service == api.DispatchName, path == api.WarmthTellProcedure: // leases live on these; the dispatcher holds back its own news
+		return goesOut
+	}
+	return waits
+}
+
+// onceKept lets no byte of h's answers out before a restore would bring back all that they can reflect.
+func onceKept(tail keeper, h http.Handler) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		refuse := func(err error) {
+			clear(w.Header())
+			_ = refusals.Write(w, r, connect.NewError(connect.CodeUnavailable, err)) // fails only if the caller has gone
+		}
+		var begun bool
+		var refusal error
+		switch tellingOf(r.URL.Path) {
+		case goesOut:
+			h.ServeHTTP(w, r)
+		case waitsIfAny:
+			h.ServeHTTP(checkedWriter{w, func() error { _ = tail.Await(r.Context()); return nil }}, r)
+		case waits:
+			if err := tail.Stalled(); err != nil { // so that what is refused for long has no effect
+				refuse(err)
+				return
+			}
+			answer := checkedWriter{w, func() error {
+				if refusal == nil {
+					refusal = tail.Await(r.Context())
+				}
+				begun = begun || refusal == nil
+				return refusal
+			}}
+			h.ServeHTTP(answer, r)
+			if !begun { // saying nothing is an answer too
+				_ = answer.check()
+			}
+		}
+		if refusal != nil && begun {
+			panic(http.ErrAbortHandler)
+		} else if refusal != nil {
+			refuse(refusal)
+		}
+	})
+}
+
+// A checkedWriter calls check before anything goes out, and drops that if it fails.
+type checkedWriter struct {
+	http.ResponseWriter
+	check func() error
+}
+
+func (w checkedWriter) WriteHeader(code int) {
+	if w.check() == nil {
+		w.ResponseWriter.WriteHeader(code)
+	}
+}
+
+func (w checkedWriter) Write(p []byte) (int, error) {
+	if err := w.check(); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
+}
+
+// Flush is what Connect looks for before it streams.
+func (w checkedWriter) Flush() {
+	if w.check() == nil {
+		_ = http.NewResponseController(w.ResponseWriter).Flush() // the next write fails too
+	}
+}
+
+func (w checkedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func upgradeCommand() replica.Command {
+	return replica.Command{Tag: queue.Tag, Data: queue.EncodeUpgrade()}
+}
+
+// upgrade waits until every member knows the tail, and then shuts out any that does not. One that led would tell what the stores lack.
+func upgrade(log *replica.Replica, q *queue.Queue, known func(uint32) bool) func(context.Context) error {
+	return func(ctx context.Context) error {
+		for tries := 1; q.Needed() < queue.Nights; tries++ {
+			if cmd := upgradeCommand(); known(queue.Nights) {
+				_, _ = log.Propose(ctx, cmd.Tag, cmd.Data) // the loop sees whether it took effect
+			}
+			if err := dial.Pause(ctx, tries, time.Second); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+}
+
+func tailProblems(tail *logtail.Service) (problems []problem) {
+	texts, behind := tail.Problems()
+	for _, text := range texts {
+		problems = append(problems, problem{check: checkNoCommits, text: text})
+	}
+	if behind != "" {
+		problems = append(problems, problem{check: checkSingleCopy, text: behind, counting: true})
+	}
+	return problems
+}
