@@ -24,3 +24,13 @@ func cutLogs(dir string, files []Output) (cut []string, err error) {
 	}
 	return cut, nil
 }
+
+// resumedLogs names the logs, among an attempt's files, that may repeat or lack lines where it went on from a save.
+func resumedLogs(attempt *api.Attempt, files []Output) (resumed []string) {
+	for _, f := range files {
+		if attempt.GetUsage().GetResumedLog() && (f.Name == "stdout" || f.Name == "stderr") {
+			resumed = append(resumed, f.Name)
+		}
+	}
+	return resumed
+}

@@ -65,6 +65,8 @@ type ManifestJob struct {
 	Sent    string            `json:"sent,omitempty"`    // as in that Code
 	Files   []Output          `json:"files,omitempty"`
 	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
+	// Resumed are the logs among them that go on from a save made on --save-signal, and may repeat or lack lines there.
+	Resumed []string `json:"resumed,omitempty"`
 }
 
 // GetOptions adjusts Get.
@@ -80,6 +82,7 @@ type GetOptions struct {
 type GetResult struct {
 	Jobs, Missing int
 	Cut           int // jobs with a log whose middle was not kept
+	Resumed       int // jobs with a log that may repeat or lack lines; see ManifestJob
 	Bytes         int64
 	Lineage       *api.Lineage
 }
@@ -142,6 +145,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		}
 		result.Jobs++
 		result.Cut += min(len(job.Cut), 1)
+		result.Resumed += min(len(job.Resumed), 1)
 		for _, f := range job.Files {
 			result.Bytes += f.Size
 			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return picks(pattern, f.Name) })
@@ -200,6 +204,7 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []stri
 			entry.Files, err = c.Extract(ctx, job, job.Result(), into, globs...)
 		}
 		if err == nil {
+			entry.Resumed = resumedLogs(job.Result(), entry.Files)
 			entry.Cut, err = cutLogs(into, entry.Files)
 		}
 		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner

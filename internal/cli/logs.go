@@ -43,14 +43,20 @@ For a task, print those that its jobs have stored, each under a heading. The gri
 		case t.isJob:
 			return jobLogs(cmd, c, t, int(*attempt), printer(cmd.OutOrStdout()))
 		}
-		w, printed := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), false
+		w, printed, resumed := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), false, 0
 		err = c.TaskLogs(cmd.Context(), t.task, int(*attempt), func(job client.Job, logs client.Logs) error {
 			printed = true
+			if chosen, _ := job.Logged(int(*attempt)); chosen.GetUsage().GetResumedLog() {
+				resumed++
+			}
 			fmt.Fprintf(w, "==> %s %s <==\n", target{t.task, job.GetJob(), true}, job.GetState())
 			return printer(w).print(client.Logs{Stdout: endLine(logs.Stdout), Stderr: endLine(logs.Stderr)})
 		})
 		if err == nil && !printed {
 			note(cmd, "No job of task %d has stored logs: %s.", t.task, client.Summary(status))
+		}
+		if resumed > 0 {
+			defer noteResumed(cmd, counted(resumed, "job"))
 		}
 		return errors.Join(err, w.Flush())
 	})
@@ -100,7 +106,14 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 	if client.OutcomeWord(attempt) == client.Running {
 		defer note(cmd, "Job %s is still running; --follow prints the rest as it comes.", t)
 	}
+	if attempt.GetUsage().GetResumedLog() {
+		defer noteResumed(cmd, "job "+t.String())
+	}
 	return to.print(logs)
+}
+
+func noteResumed(cmd *cobra.Command, jobs string) {
+	note(cmd, "Resumed: the logs of %s go on from a save made on --save-signal, and may repeat or lack lines there. Have the program write results to a file.", jobs)
 }
 
 func pieceLogs(cmd *cobra.Command, c *client.Client, t target, job client.Job, pieces []*api.Attempt, to logPrinter) error {
@@ -122,6 +135,9 @@ func followLogs(cmd *cobra.Command, c *client.Client, t target, to logPrinter) e
 	job, err := c.Follow(cmd.Context(), t.task, t.job, to.stdout, to.stderr, func(attempt int) {
 		note(cmd, "Job %s, attempt %d:", t, attempt)
 	})
+	if job.Result().GetUsage().GetResumedLog() {
+		noteResumed(cmd, "job "+t.String())
+	}
 	switch {
 	case cmd.Context().Err() != nil:
 		return fmt.Errorf("stopped following; job %s carries on", t)

@@ -117,7 +117,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	var options []string
 	for name, on := range map[string]bool{
 		"--stream": program.GetStream(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
-		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(),
+		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
 	} {
 		if on {
 			options = append(options, name)

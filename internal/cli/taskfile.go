@@ -17,7 +17,7 @@ import (
 	"example.org/tess/internal/syntax/textfile"
 )
 
-var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold|input_task|skip_failed|hard_time)\b`)
+var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold|input_task|skip_failed|hard_time|whole_reads)\b`)
 
 // readTaskFile reads the options from a file, whose local paths are relative to its own folder.
 func readTaskFile(path string) (*taskOptions, error) {

@@ -54,6 +54,7 @@ type taskOptions struct {
 	Env          settings       `yaml:"env"`
 	Text         list           `yaml:"text"`
 	Stream       bool           `yaml:"stream"`
+	WholeReads   bool           `yaml:"whole-reads"`
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
 	PerStep      uint64         `yaml:"entries-per-step"`
@@ -123,6 +124,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; ** is any depth; may repeat (default: every new file)")
 	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
 	f.BoolVar(&o.Stream, "stream", false, "give inputs as URLs that fetch only what is read, not as paths")
+	f.BoolVar(&o.WholeReads, "whole-reads", false, "with --stream, fail a job that leaves any response before its end, as after a timeout of its own")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
@@ -189,7 +191,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
-			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp,
+			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp, WholeReads: o.WholeReads,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}

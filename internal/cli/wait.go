@@ -148,6 +148,9 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		if result.Cut > 0 {
 			note(cmd, "Cut: the middle of the logs of %s, which passed the grid's max_log. Have the program write large results to a file.", counted(result.Cut, "job"))
 		}
+		if result.Resumed > 0 {
+			noteResumed(cmd, counted(result.Resumed, "job"))
+		}
 		if result.Missing > 0 {
 			note(cmd, "Missing: %s, listed in %s.", counted(result.Missing, "job"), filepath.Join(rest[0], client.ManifestName))
 		}

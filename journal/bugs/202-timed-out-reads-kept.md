@@ -17,3 +17,9 @@
 **Why the first cannot be fixed.** Take `curl --limit-rate 2M --max-time 1 URL | wc -c`, and `curl --limit-rate 2M URL | head -c 2M | wc -c`. Each reads about 2 MB in a second with no wait for the grid, closes with bytes unread, and ends with exit code 0.
 The first count is wrong and the second is right, and only the user's intent tells them apart. So a rule that spoils the first spoils the second at every attempt, and `head`, or a reader that has found its record, could never commit.
 The grid has no part in the short count: the reader was the slower side throughout, and would stop at the same place on any server. What the grid does hold up is caught.
+
+**The remedy.** Since only the user knows, the user can say: with `--whole-reads` every response that is left spoils its run. One that was held up is still the grid's fault, and any other fails the job by name.
+A marker that the program writes when it is done was rejected, since a shell script writes it after a timeout too. So was demanding the whole file, which would defeat streaming by columns.
+It is off by default because it fails `head`, and any reader that leaves a response once it has found its record, which 0.6.0 documents as allowed. uproot, and both of ROOT's HTTP readers, passed with it on.
+A program that fails by itself keeps its own reason, or a kill for memory in the middle of a read would never raise the request. With the option, each connection's end costs a look at the kernel's table of sockets. Not measured.
+Tests: `TestWholeReadsFailAProgramThatLeavesOne`, `TestWholeReadsTellTheReadersFaultFromTheGrids`, `TestWholeReadsKeepAShortCountFromCommitting`.

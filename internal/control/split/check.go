@@ -71,6 +71,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
 	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
+	need(api.NightsTag, spec.GetProgram().GetWholeReads())
 	return frozen, err
 }
 
@@ -117,6 +118,8 @@ func checkProgram(p *api.Program) error {
 		return invalid("the task has no command: put it after --")
 	case uses(p.GetCommand(), "\x00") || uses(p.GetMerge(), "\x00"):
 		return invalid("the command has a zero byte")
+	case p.GetWholeReads() && !p.GetStream():
+		return invalid("--whole-reads needs --stream: a program that is given files makes no reads that tess could see")
 	case p.GetSlices() > maxSlices:
 		return invalid("--slices is %d, and the limit is %d", p.GetSlices(), maxSlices)
 	case len(p.GetMerge()) > 0 && p.GetKeepSteps():

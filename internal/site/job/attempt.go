@@ -129,6 +129,7 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 		result, err = a.pack(files)
 	}
 	report.Usage = a.Usage()
+	report.Usage.ResumedLog = a.progress.Resumed
 	a.runner.disk.note(err)
 	if err == nil && a.opts.Ended != nil {
 		a.opts.Ended()

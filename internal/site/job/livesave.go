@@ -116,7 +116,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	state.Shape, l.doubted = outputs.ShapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
 	l.a.box.Flush() // a resumed program will not print again what came before the rename
-	l.a.advance([]outputs.File{state}, position)
+	l.a.advance([]outputs.File{state}, position, false)
 	return true, nil
 }
 

@@ -52,8 +52,49 @@ trap 'trap "" USR1 TERM; exec 3>` + rename + `; echo >&3; echo before; mv ` + re
 			b.Resume, b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
 			o := m.run(b)
 			o.gives(map[string]string{"out": "\n"})
+			if !o.GetUsage().GetResumedLog() {
+				t.Error("it does not say that its log was resumed")
+			}
 			got := o.files["stdout"]
 			bugtest.Shows(t, got == "before\nafter\nafter\n", "a line is repeated", got)
 		})
+	}
+}
+
+func TestALogThatMatchesItsSavesIsNotMarked(t *testing.T) {
+	const listen = `trap 'echo >new; mv new ckpt/n' USR1; `
+	for name, script := range map[string]string{
+		"it never starts again": listen + `until [ -e ckpt/n ]; do sleep 0.01; done`,
+		"it exits to save":      listen + `[ -e ckpt/n ] || { until [ -e ckpt/n ]; do sleep 0.01; done; sleep 1; trap '' USR1; echo last >ckpt/n; exit 85; }`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			o := newMachine(t).run(savingLive(script + "; echo >out"))
+			if o.gives(map[string]string{"out": "\n"}); o.GetUsage().GetResumedLog() {
+				t.Errorf("it reports %v", o.Report)
+			}
+		})
+	}
+}
+
+func TestTheMarkOfAResumedLogReachesTheMerge(t *testing.T) {
+	j := newCutJob(t, `if [ $x = A0 ] && [ ! -e state ]; then trap 'echo >new; mv new state' USR1; while :; do sleep 0.01; done; fi`)
+	j.whole.Program.Checkpoint, j.whole.Program.SaveSignal, j.whole.Program.SaveEveryS = "state", "USR1", 1
+	b := j.piece(0, 3)
+	ctx, lose := context.WithCancel(t.Context())
+	a := j.runner.NewAttempt(b, Options{})
+	go func() {
+		defer lose()
+		for a.Usage().GetSaves() == 0 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+	}()
+	a.Run(ctx)
+	a.Close()
+	b.Resume, b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
+	j.finish(b, 0)
+	j.finish(j.piece(3, 6), 0)
+	o := j.merge()
+	if o.gives(map[string]string{"out": everyStep}); !o.GetUsage().GetResumedLog() {
+		t.Errorf("it reports %v", o.Report)
 	}
 }

@@ -44,9 +44,9 @@ func (a *Attempt) fallBack() {
 	a.progress.Ran = a.restartPoint.ran
 }
 
-// advance takes a program's new state, and saves it.
-func (a *Attempt) advance(state []outputs.File, position time.Duration) {
-	a.progress.Position = position
+// advance takes a program's new state, and saves it. exited says that the program has left it as it ended.
+func (a *Attempt) advance(state []outputs.File, position time.Duration, exited bool) {
+	a.progress.Position, a.progress.Exited = position, exited
 	a.progress.SetState(state)
 	a.markRestartPoint()
 	a.save()

@@ -81,7 +81,15 @@ func (r record) check(failed bool) error {
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	return cmp.Or(r.a.setup.held.Check(work), local.Intact(r.a.shown...), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(),
-		signalled(r.a.box, trace.Struck), debugged(r.a.box, failed))
+		signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
+}
+
+// leftRead fails a run that has left a read which its task demands whole, unless the program has failed with a reason of its own.
+func (r record) leftRead(failed bool) error {
+	if failed {
+		return nil
+	}
+	return r.a.inputs.Left()
 }
 
 // A probation lasts until a run's software, and the inputs that stay, have been read again. For one that was not traced, it also lasts until a

@@ -67,16 +67,6 @@ func TestStateThatCannotBeKeptIsNamed(t *testing.T) {
 	}
 }
 
-func TestOnlyAStateThatNeedsItHasTheNewestNote(t *testing.T) {
-	m := newMachine(t)
-	for script, version := range map[string]string{"mkdir d; echo >d/f": "1", "mkdir d": "3", "ln -s 1 at": "3"} {
-		m.reclaim(saving("mkdir ckpt/n; cd ckpt/n; "+script+"; trap 'exit 85' TERM; echo cue >&2; sleep 600 & wait", 600), "cue", time.Minute)
-		if !strings.Contains(string(m.saved), `{"version":`+version) {
-			t.Errorf("%s: saved %q", script, m.saved)
-		}
-	}
-}
-
 func TestASentFileIsNoOutputAfterASaveEither(t *testing.T) {
 	m := newMachine(t)
 	files := map[string]string{"run/trial": "stale", "run/edited": "old"}

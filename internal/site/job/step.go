@@ -126,7 +126,7 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 	}
 	changed, err := outputs.Differ(a.progress.State, state)
 	if err == nil && changed && len(state) > 0 {
-		a.advance(state, end.Position)
+		a.advance(state, end.Position, true)
 		return true, nil
 	}
 	a.spool.Drop(state)
@@ -137,6 +137,10 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 func (a *Attempt) populate(state []outputs.File) error {
 	if err := a.box.PutSent(a.setup.bundle); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
+	}
+	// A save of release 0.6 does not say how it was made.
+	if len(state) > 0 && a.pace.Live && !a.progress.Exited {
+		a.progress.Resumed = true
 	}
 	return outputs.Restore(a.box, a.b.GetProgram().GetCheckpoint(), state)
 }

@@ -49,8 +49,8 @@ func TestUprootSumsPublicFiles(t *testing.T) {
 		g.Write(g.Archive, want.file, data)
 		dataset := fmt.Sprint("sample", i)
 		g.Run("dataset", "add", dataset, want.file)
-		for _, stream := range []string{"--stream=false", "--stream"} {
-			task := g.Run("submit", "--wait", "--dataset", dataset, stream, "--send", testdata(t, "column.py"),
+		for _, stream := range [][2]string{{"--stream=false", "--whole-reads=false"}, {"--stream", "--whole-reads=false"}, {"--stream", "--whole-reads"}} {
+			task := g.Run("submit", "--wait", "--dataset", dataset, stream[0], stream[1], "--send", testdata(t, "column.py"),
 				"--", prefix+"/bin/python", "column.py", "{input}", want.object, want.column)
 			var count int
 			var sum float64

@@ -84,7 +84,7 @@ func (c *conn) judge() {
 		return
 	}
 	taken := errors.Is(c.gone, io.EOF) && c.unsent() == 0
-	if taken && c.last.heldUp() { // a program may shut a connection down before it closes it
+	if taken && (c.last.run.whole || c.last.heldUp()) { // a program may shut a connection down before it closes it
 		unread, _ := c.unread()
 		taken = unread == 0 && c.socketInt(func(fd int) (int, error) { return unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR) }) == 0
 	}

@@ -77,6 +77,8 @@ func (r *response) held() bool {
 		waited >= long && (r.missed || float64(r.bytes) < slowSource*waited.Seconds())
 }
 
+func (r *response) leftError() error { return LeftError(r.asked.input.GetFile().GetPath()) }
+
 // end says whether the program took the whole response. There need be none.
 func (r *response) end(taken bool) {
 	if r != nil {

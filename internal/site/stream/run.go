@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -21,6 +22,7 @@ type run struct {
 	requests sync.WaitGroup
 	failed   func(error)
 	slack    time.Duration
+	whole    bool // see Session.Whole
 
 	mu   sync.Mutex
 	open map[*response]bool
@@ -28,6 +30,7 @@ type run struct {
 	// do that to ask again, which clears them. After the others the run may as well go on, and warm its other inputs.
 	dropped map[asked]time.Time
 	spoilt  bool
+	left    error // for the first other response that was left, if that counts
 
 	ticked  time.Time
 	thawed  time.Time // the end of the pilot's last freeze
@@ -107,6 +110,9 @@ func (r *run) judge(resp *response, taken bool) {
 			delete(r.dropped, resp.asked)
 		}
 	case !resp.held():
+		if r.whole {
+			r.left = cmp.Or(r.left, resp.leftError())
+		}
 	case time.Since(resp.firstWrite) < patience && !r.pausedSince(resp.began.Add(-patience)):
 		r.dropped[resp.asked] = time.Now()
 	default:
@@ -139,7 +145,7 @@ type Doubts struct {
 // Doubts returns those about what the program has done so far.
 func (s *Session) Doubts() *Doubts { return &Doubts{run: s.current()} }
 
-// Cleared reports whether the program is now known to have given up on no read. If it has, the error is ErrGaveUp.
+// Cleared reports whether the program is now known to have given up on no read. If it has, the error is ErrGaveUp or a LeftError.
 func (d *Doubts) Cleared() (bool, error) {
 	r := d.run
 	if r == nil {
@@ -155,7 +161,10 @@ func (d *Doubts) Cleared() (bool, error) {
 	if r.spoilt || len(d.offsets) == 0 && len(r.dropped) > 0 {
 		return false, ErrGaveUp
 	}
-	return len(d.offsets) == 0, nil
+	if len(d.offsets) > 0 { // one of them may yet be the grid's fault
+		return false, nil
+	}
+	return r.left == nil, r.left
 }
 
 // list reports false while requests that came during a freeze may still be queued.
@@ -168,7 +177,7 @@ func (d *Doubts) list() bool {
 	}
 	d.offsets = map[*response]int64{}
 	for resp := range r.open {
-		if _, again := r.dropped[resp.asked]; again || resp.held() {
+		if _, again := r.dropped[resp.asked]; again || r.whole || resp.held() {
 			d.offsets[resp] = resp.conn.written.Load()
 		}
 	}
@@ -204,5 +213,19 @@ func (s *Session) Settle(ctx context.Context) error {
 			return context.Cause(ctx)
 		}
 	}
-	return ErrGaveUp
+	return d.blame()
+}
+
+// blame is the error for doubts that have lasted too long.
+func (d *Doubts) blame() error {
+	d.run.mu.Lock()
+	defer d.run.mu.Unlock()
+	var left error
+	for resp := range d.offsets {
+		if resp.held() || !d.run.whole {
+			return ErrGaveUp
+		}
+		left = resp.leftError()
+	}
+	return cmp.Or(left, ErrGaveUp)
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,9 @@ func (r *rig) Copy(ctx context.Context, w io.Writer, _ *api.Input, _, _ int64) e
 	return ctx.Err()
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t *testing.T) *rig { return rigThatDemands(t, false) }
+
+func rigThatDemands(t *testing.T, whole bool) *rig {
 	t.Parallel()
 	r, server := &rig{t: t, script: make(chan func(io.Writer), 1)}, &Server{}
 	t.Cleanup(server.Close)
@@ -37,6 +40,7 @@ func newRig(t *testing.T) *rig {
 	if r.Session, err = server.Open([]*api.Input{{File: &api.File{Path: "a", Size: 1 << 30}}}, 0, r); err != nil {
 		t.Fatal(err)
 	}
+	r.Whole = whole
 	t.Cleanup(r.Begin(func(error) {}))
 	return r
 }
@@ -169,5 +173,32 @@ func TestAReadThatIsDroppedAtOnceIsClearedByAskingAgain(t *testing.T) {
 			}
 			r.settles(c.want)
 		})
+	}
+}
+
+func TestWholeReadsTellTheReadersFaultFromTheGrids(t *testing.T) {
+	for name, does := range map[string]func(*rig){
+		"takes it":            func(r *rig) { r.take(small) },
+		"takes it and closes": func(r *rig) { r.take(small); r.conn.Close() },
+		"closes":              func(r *rig) { r.take(0); r.conn.Close() },
+		"shuts down first":    func(r *rig) { r.take(0); _ = r.conn.CloseWrite() },
+		"never closes":        func(*rig) {},
+	} {
+		for stall, want := range map[time.Duration]error{0: LeftError("a"), patience: ErrGaveUp} {
+			t.Run(fmt.Sprint(name, " after ", stall), func(t *testing.T) {
+				r := rigThatDemands(t, true)
+				if stall == 0 {
+					r.current().mu.Lock()
+					r.current().slack = time.Hour // or a frozen machine would hold it up
+					r.current().mu.Unlock()
+				}
+				if strings.HasPrefix(name, "takes") {
+					want = nil
+				}
+				r.get(small, "keep-alive", func(w io.Writer) { time.Sleep(stall); _, _ = w.Write(make([]byte, small)) })
+				does(r)
+				r.settles(want)
+			})
+		}
 	}
 }

@@ -31,6 +31,13 @@ const patience = 500 * time.Millisecond
 // ErrGaveUp says that the program left a read that the grid had held up.
 var ErrGaveUp = errors.New("the program gave up on a read while the cache kept it waiting, or it or its pilot was paused")
 
+// LeftError says that the program left a response of the named input which the grid had not held up. Only a Session with Whole minds that.
+type LeftError string
+
+func (e LeftError) Error() string {
+	return "the program left a read of " + string(e) + " before its end"
+}
+
 // A Source copies verified bytes of an input. It waits out passing trouble.
 type Source interface {
 	Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error
@@ -53,6 +60,9 @@ type connKey struct{}
 
 // Session is one attempt's view of its inputs.
 type Session struct {
+	// Whole, if set before Begin, demands that the program take every response to its end.
+	Whole bool
+
 	server *Server
 	prefix string
 	secret string
@@ -105,6 +115,7 @@ func (s *Session) URL(i int) string {
 func (s *Session) Begin(failed func(error)) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	r := newRun(ctx, s.server.Slack, failed)
+	r.whole = s.Whole
 	s.setRun(r)
 	return func() {
 		s.setRun(nil)

@@ -53,6 +53,8 @@ type Reads interface {
 	StopAt(t time.Time) (long bool)
 	// Settle waits until it is known whether the program gave up on a read, which Failure then tells.
 	Settle(ctx context.Context)
+	// Left fails, after Settle, if the task demands whole reads and the program has left one of its own accord.
+	Left() error
 	// Doubts is Settle for a program that goes on. cleared reports whether its reads so far are known to be sound.
 	Doubts() (cleared func() (bool, error))
 }
@@ -107,4 +109,5 @@ func (none) Failure() error                                     { return nil }
 func (none) Scouting() bool                                     { return false }
 func (none) StopAt(time.Time) bool                              { return false }
 func (none) Settle(context.Context)                             {}
+func (none) Left() error                                        { return nil }
 func (none) Doubts() func() (bool, error)                       { return func() (bool, error) { return true, nil } }

@@ -1,11 +1,13 @@
 package inputs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"time"
 
+	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -21,6 +23,7 @@ func openStreamed(cfg Config) (Inputs, error) {
 	if err != nil {
 		return nil, err
 	}
+	session.Whole = cfg.Binding.GetProgram().GetWholeReads()
 	return &streamed{session: session}, nil
 }
 
@@ -28,6 +31,7 @@ func openStreamed(cfg Config) (Inputs, error) {
 type reads struct {
 	end   func()
 	began time.Time
+	left  error // see Left
 
 	mu   sync.Mutex
 	err  error       // of the first that did not get its bytes
@@ -96,14 +100,38 @@ func (in *streamed) Scouting() bool {
 func (in *streamed) StopAt(t time.Time) bool { return in.session.StopAt(t) }
 
 func (in *streamed) Settle(ctx context.Context) {
-	if in.reading != nil {
-		if err := in.session.Settle(ctx); errors.Is(err, stream.ErrGaveUp) {
-			in.reading.fail(err)
-		}
+	if in.reading == nil {
+		return
 	}
+	err := in.session.Settle(ctx)
+	if errors.Is(err, stream.ErrGaveUp) {
+		in.reading.fail(err)
+	}
+	in.reading.left = blameLeaving(err)
 }
 
-func (in *streamed) Doubts() func() (bool, error) { return in.session.Doubts().Cleared }
+func (in *streamed) Left() error {
+	if in.reading == nil {
+		return nil
+	}
+	return in.reading.left
+}
+
+// blameLeaving is nil unless err tells of a read that the program left of its own accord.
+func blameLeaving(err error) error {
+	if left, ok := errors.AsType[stream.LeftError](err); ok {
+		return fault.Blame("%v, as after a timeout of its own, and the task has --whole-reads", left)
+	}
+	return nil
+}
+
+func (in *streamed) Doubts() func() (bool, error) {
+	doubts := in.session.Doubts()
+	return func() (bool, error) {
+		cleared, err := doubts.Cleared()
+		return cleared, cmp.Or(blameLeaving(err), err)
+	}
+}
 
 // Close ends the attempt's URLs. A program that stays up may still be reading ahead, and some abort
 // on an error, so it keeps them until the end of the next attempt that it serves.

@@ -51,7 +51,7 @@ func Gather(ctx context.Context, merge *api.Binding, load PartLoader, spool *out
 		if s.First != all.Next() {
 			return all, fmt.Errorf("after the steps up to %d comes a part that starts at %d", all.Next(), s.First)
 		}
-		all.Done = append(all.Done, s.Done...)
+		all.Done, all.Resumed = append(all.Done, s.Done...), all.Resumed || s.Resumed
 		if err := s.AppendLogs(stdout, stderr); err != nil {
 			return all, err
 		}

@@ -13,9 +13,13 @@ type Progress struct {
 	First    int        // the step at which done starts
 	Done     []Finished // in step order, with no gaps
 	State    []outputs.File
-	Ran      time.Duration  // the programs' time, over all attempts
-	Position time.Duration  // of this progress; see package pace
-	Stale    []outputs.File // earlier states, which a save in flight may still read
+	Ran      time.Duration // the programs' time, over all attempts
+	Position time.Duration // of this progress; see package pace
+	// Exited is set if the program left State as it ended, so that the logs match it. One that saves as it runs prints on meanwhile.
+	Exited bool
+	// Resumed is set once the program has started from a state that the logs may not match.
+	Resumed bool
+	Stale   []outputs.File // earlier states, which a save in flight may still read
 }
 
 // Finished is a run of the program to its end. It covers the steps from the end of the one before it.

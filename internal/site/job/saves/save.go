@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -36,12 +35,8 @@ type Save struct {
 	CopyOf *checkpoint.Version
 }
 
-// A note has the lower version if that tells the whole truth, so that a job can move between releases.
-const (
-	oneStepARun = 1 // the runs start at step 0, cover a step each, and none is skipped; Runs may be missing
-	anyRuns     = 2
-	anyState    = 3 // the state has links or empty folders, which its files alone would not bring back
-)
+// noteVersion is what is written. An earlier note may lack the shapes of its state, and its runs, which then cover a step each.
+const noteVersion = 3
 
 // note is the part of a save that is not files.
 type note struct {
@@ -51,28 +46,14 @@ type note struct {
 	First   int           `json:"first,omitempty"`
 	Runs    []Finished    `json:"runs,omitempty"`
 	State   []shaped      `json:"state,omitempty"`
+	Exited  bool          `json:"exited,omitempty"`
+	Resumed bool          `json:"resumed,omitempty"`
 }
 
 // shaped is a piece of state in a note. Its name need not be text.
 type shaped struct {
 	Name []byte `json:"name"`
 	outputs.Shape
-}
-
-// describe lists the shapes of a state, and reports whether its files alone would give all its names.
-func describe(state []outputs.File) (list []shaped, filesSuffice bool) {
-	filesSuffice = true
-	parents := map[string]bool{}
-	for _, f := range state {
-		parents[path.Dir(f.Name)] = true
-	}
-	for _, f := range state {
-		if f.Shape != nil {
-			list = append(list, shaped{[]byte(f.Name), *f.Shape})
-			filesSuffice = filesSuffice && len(f.Shape.Target) == 0 && (f.Shape.HasBytes() || parents[f.Name])
-		}
-	}
-	return list, filesSuffice
 }
 
 // Parcel packs the save. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
@@ -87,13 +68,11 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 		}
 	}
 	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
-	n := note{Version: anyRuns, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done}
-	if s.Next() == len(s.Done) && len(s.Skipped()) == 0 {
-		n.Version = oneStepARun
-	}
-	var filesSuffice bool
-	if n.State, filesSuffice = describe(s.State); !filesSuffice {
-		n.Version = anyState
+	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed}
+	for _, f := range s.State {
+		if f.Shape != nil {
+			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
+		}
 	}
 	text, err := json.Marshal(n)
 	if err != nil {
@@ -107,10 +86,10 @@ func readNote(text []byte) (*Save, error) {
 	if err := json.Unmarshal(text, &n); err != nil {
 		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
 	}
-	if n.Version < oneStepARun || n.Version > anyState {
-		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, anyState)
+	if n.Version < 1 || n.Version > noteVersion {
+		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran}}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}

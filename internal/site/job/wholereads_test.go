@@ -1,0 +1,44 @@
+package job
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestWholeReadsFailAProgramThatLeavesOne(t *testing.T) {
+	needCurl(t)
+	const timesOut, left = `curl -s --limit-rate 2M --max-time 1 "$input" | wc -c >out`, "the program left a read of a before its end"
+	for name, c := range map[string]struct {
+		make   func(*machine) *api.Binding
+		reason string
+	}{
+		"a timeout":     {func(*machine) *api.Binding { return shell("input=$1; "+timesOut, "{input}") }, left},
+		"staying up":    {func(m *machine) *api.Binding { return staying(m, timesOut) }, left},
+		"before a save": {func(*machine) *api.Binding { return saving("input=$1; "+timesOut+"; cp out ckpt/n; exit 85", 600) }, left},
+		"before a live save": {func(*machine) *api.Binding {
+			return savingLive("input=$1; trap 'asked=1' USR1; " + timesOut + "; until [ $asked ]; do sleep 0.01; done; mv out ckpt/n; sleep 600")
+		}, left},
+		"its own failure": {func(*machine) *api.Binding { return shell("input=$1; "+timesOut+"; exit 3", "{input}") }, "exited with code 3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, noStallCounts)
+			b := c.make(m)
+			if b.GetProgram().GetCheckpoint() != "" {
+				b.Program.Command, b.Program.SaveEveryS = append(b.Program.Command, "{input}"), 16
+			}
+			b.Program.Stream, b.Program.WholeReads, b.Inputs = true, true, []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
+			if m.run(b).ends(failed, c.reason); m.saved != nil {
+				t.Error("it was saved")
+			}
+		})
+	}
+}
+
+func TestWholeReadsAllowAnyRangeThatIsReadToItsEnd(t *testing.T) {
+	needCurl(t)
+	m, b := newMachine(t, noStallCounts), shell(`curl -s $1 | wc -c; curl -s -r 5-9 $1; curl -s -r 0-1,7-8 $1 >/dev/null; curl -sI $1 >/dev/null`, "{input}")
+	b.Program.Stream, b.Program.WholeReads, b.Inputs = true, true, []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
+	m.run(b).gives(map[string]string{"stdout": "31457280\nAAAAA"})
+}
