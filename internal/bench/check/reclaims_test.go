@@ -69,3 +69,28 @@ func TestWorkIsLostOnlyIfItWasDoneBeforeTheNextBinding(t *testing.T) {
 		}
 	}
 }
+
+func TestP6GoesByTheMachinesClockAndExcusesOnlyTheScenariosCrashes(t *testing.T) {
+	for name, c := range map[string]struct {
+		first       history.Execution
+		usedTry     bool
+		over, tries int
+	}{
+		"a fast machine loses an interval": {first: history.Execution{Pace: 2, ReachedS: 2.4}},
+		"a slow one loses two":             {first: history.Execution{Pace: 0.5, ReachedS: 1}, over: 1},
+		"a crash":                          {first: history.Execution{ReachedS: 3, Crashed: true}, usedTry: true},
+		"any other failure":                {first: history.Execution{ReachedS: 1}, usedTry: true, tries: 1},
+	} {
+		c.first.Attempt, c.first.ToS = "1", 4
+		j := &job{
+			Job:        &scenario.Job{Checkpoints: true},
+			records:    []*history.Job{{Attempts: []history.Attempt{{ID: "1", Outcome: "lost", UsedTry: c.usedTry}, {ID: "2", BoundS: 5, Outcome: history.Succeeded}}}},
+			executions: []*history.Execution{&c.first, {Attempt: "2", FromS: 5}},
+		}
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.CheckpointIntervalS = 1
+		if n.measureReclaims(r); r.Reclaims.OverOneSave != c.over || r.Reclaims.TriesUsed != c.tries {
+			t.Errorf("%s: %+v", name, r.Reclaims)
+		}
+	}
+}

@@ -28,7 +28,7 @@ type LinkSeries struct {
 
 // Series spreads the slots' and links' use over time.
 func (n *Night) Series(title string) *Series {
-	s := &Series{Title: title, StepS: max(n.endS, 1) / seriesPoints, BoundS: n.Bounds.FinishS}
+	s := &Series{Title: title, StepS: max(n.endS, 1) / seriesPoints, BoundS: n.ScoredFromS + n.Bounds.FinishS}
 	blank := func() []float64 { return make([]float64, seriesPoints) }
 	s.Present, s.Computing, s.Stalled = blank(), blank(), blank()
 	add := func(to []float64, height float64, spans ...scenario.Span) {

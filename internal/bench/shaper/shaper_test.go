@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -197,6 +198,35 @@ func TestOnlyAttachedHostsAreConnected(t *testing.T) {
 	for from, address := range map[string]string{"stranger": f.servers["a0"].Addr().String(), "a0": f.proxy.address} {
 		if _, status := f.tunnel(from, address); status != http.StatusForbidden {
 			t.Errorf("%s to %s: status %d", from, address, status)
+		}
+	}
+}
+
+func TestEachPathPassesTheLimitsOnItsWay(t *testing.T) {
+	n := New(&scenario.Topology{
+		StoreBytesPerS: 1, Origins: []scenario.Origin{{Name: "o", EgressBytesPerS: 2}}, Sites: []scenario.Site{{Name: "s", LinkBytesPerS: 3}},
+		Regions: []scenario.Region{{Name: "a", LinkBytesPerS: 4, CacheNodes: []scenario.CacheNode{{Name: "c", ServeBytesPerS: 10}}}, {Name: "b", LinkBytesPerS: 6}},
+	})
+	n.Throttle(scenario.KindCache, "c", 0.25)
+	n.Throttle(scenario.KindCache, "c", 2)
+	pilot, cache := Host{"p", scenario.KindPilot, "a", "s"}, Host{"c", scenario.KindCache, "a", ""}
+	for _, c := range []struct {
+		from, to Host
+		want     []float64
+	}{
+		{cache, pilot, []float64{3, 5}},
+		{cache, Host{"d", scenario.KindCache, "a", ""}, nil},
+		{cache, Host{"e", scenario.KindCache, "b", ""}, []float64{4, 5, 6}},
+		{Host{"o", scenario.KindOrigin, "", ""}, cache, []float64{2, 4}},
+		{pilot, Host{scenario.StoreName(0), scenario.KindStore, "", ""}, []float64{1, 3, 4}},
+		{pilot, Host{"r", scenario.KindRelay, "a", ""}, nil},
+	} {
+		var got []float64
+		for _, p := range n.path(c.from, c.to).pacers {
+			got = append(got, p.rate)
+		}
+		if slices.Sort(got); !slices.Equal(got, c.want) {
+			t.Errorf("%s to %s passes %v, want %v", c.from.Name, c.to.Name, got, c.want)
 		}
 	}
 }
