@@ -29,43 +29,43 @@ type batch struct {
 	future *replica.Future
 }
 
-func (r *reconciler) log(op *queue.Op, then func(accepted bool)) {
-	r.pending.ops, r.pending.then = append(r.pending.ops, op), append(r.pending.then, then)
+func (g *generation) log(op *queue.Op, then func(accepted bool)) {
+	g.pending.ops, g.pending.then = append(g.pending.ops, op), append(g.pending.then, then)
 }
 
 // flush submits the pending operations, in order, as far as the log keeps up.
-func (r *reconciler) flush() {
-	for len(r.pending.ops) > 0 && len(r.inFlight) < maxInFlight {
+func (g *generation) flush() {
+	for len(g.pending.ops) > 0 && len(g.inFlight) < maxInFlight {
 		n := 0
-		for size := 0; n < min(len(r.pending.ops), maxOps) && size < maxBatchBytes; n++ {
-			size += proto.Size(r.pending.ops[n])
+		for size := 0; n < min(len(g.pending.ops), maxOps) && size < maxBatchBytes; n++ {
+			size += proto.Size(g.pending.ops[n])
 		}
-		b := batch{ops: slices.Clip(r.pending.ops[:n]), then: slices.Clip(r.pending.then[:n])}
-		r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]
-		if len(r.pending.ops) == 0 {
-			r.pending = batch{}
+		b := batch{ops: slices.Clip(g.pending.ops[:n]), then: slices.Clip(g.pending.then[:n])}
+		g.pending.ops, g.pending.then = g.pending.ops[n:], g.pending.then[n:]
+		if len(g.pending.ops) == 0 {
+			g.pending = batch{}
 		}
-		cmd, err := queue.EncodeBatch(b.ops, r.settings)
-		if !r.check(err) {
+		cmd, err := queue.EncodeBatch(b.ops, g.settings)
+		if !g.check(err) {
 			return
 		}
-		b.future = r.Log.Submit(r.ctx, queue.Tag, cmd)
-		r.inFlight <- b
+		b.future = g.Log.Submit(g.ctx, queue.Tag, cmd)
+		g.inFlight <- b
 	}
 }
 
-func (r *reconciler) awaitBatches() {
+func (g *generation) awaitBatches() {
 	failures := 0
-	for b := range r.inFlight {
-		result, err := b.future.Wait(r.ctx)
+	for b := range g.inFlight {
+		result, err := b.future.Wait(g.ctx)
 		verdicts := make([]queue.Verdict, 0)
 		if err == nil {
 			failures, verdicts = 0, result.(queue.Result).Verdicts
 		} else { // the log is busy, or this generation is about to end
 			failures++
-			_ = dial.Pause(r.ctx, failures, dial.MatchmakerSilence/10) // once the generation has ended, nothing reads the inbox
+			_ = dial.Pause(g.ctx, failures, dial.MatchmakerSilence/10) // once the generation has ended, nothing reads the inbox
 		}
-		r.post(func() {
+		g.post(func() {
 			for i, then := range b.then {
 				if then != nil {
 					then(i < len(verdicts) && verdicts[i] == queue.Accepted)
@@ -84,8 +84,8 @@ func (r *reconciler) propose(b schedule.Binding) {
 	for _, id := range b.Preempts {
 		r.displace(r.attempts[id])
 	}
-	a := r.track(b.ID, r.tasks[b.ID.Task], p)
-	r.unlogged[a.wholeJob()] = append(r.unlogged[a.wholeJob()], a)
+	a := r.track(b.ID, r.backlog.tasks[b.ID.Task], p)
+	r.backlog.proposed(a)
 	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: api.Clip(p.request.GetMachine().GetHost())}
 	a.steps = b.Steps
 	if b.End-b.ID.Piece < b.Steps {
@@ -100,9 +100,9 @@ func (r *reconciler) propose(b schedule.Binding) {
 			r.metrics.bound.Inc()
 			return
 		}
-		r.answered(a)
+		r.backlog.answered(a)
 		r.untrack(a)
-		r.offer(a.wholeJob())
+		r.backlog.offer(a.wholeJob())
 	})
 }
 

@@ -3,6 +3,9 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -20,6 +23,15 @@ const (
 	// cacheLeases is how long a cache may be silent before what it held counts as lost.
 	cacheLeases = 2
 )
+
+// caches tells the scheduler what the caches hold, and them what it orders.
+type caches struct {
+	*generation
+	sched   cacheScheduler
+	backlog *backlog
+	pins    *pins
+	byName  map[string]*cache
+}
 
 // A cache is what one cache has told this generation, and the orders that it has yet to confirm.
 type cache struct {
@@ -52,8 +64,8 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	caller := auth.Caller(ctx)
 	token := s.cfg.Node.Keys.SignOldest(auth.Relay, &api.Claims{Role: api.Role_ROLE_CACHE, Id: caller.GetId(), Name: caller.GetName(), Region: caller.GetRegion()})
 	resp, err := ask(ctx, s, func(r *reconciler) *api.TellResponse {
-		c := r.cache(caller)
-		if !r.tell(c, req) {
+		c := r.caches.cache(caller)
+		if !r.caches.tell(c, req) {
 			return &api.TellResponse{NeedSnapshot: true}
 		}
 		return &api.TellResponse{Retained: c.retained, RelayToken: token}
@@ -67,27 +79,27 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	return resp, err
 }
 
-func (r *reconciler) cache(caller *api.Claims) *cache {
-	c := r.caches[caller.GetName()]
+func (cs *caches) cache(caller *api.Claims) *cache {
+	c := cs.byName[caller.GetName()]
 	if c == nil || c.region != caller.GetRegion() { // the name may have been given to a cache of another region
-		r.sched.RemoveCache(caller.GetName())
+		cs.sched.RemoveCache(caller.GetName())
 		c = &cache{name: caller.GetName(), region: caller.GetRegion(), down: true}
-		r.caches[c.name] = c
+		cs.byName[c.name] = c
 	}
 	return c
 }
 
 // tell applies a cache's changes, or returns false if it has missed earlier ones.
-func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
+func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 	known := !c.down && c.incarnation == req.GetIncarnation()
 	switch {
 	case known && req.GetSeq() <= c.seq && (req.GetSeq() == c.seq || !req.GetReset_()):
 		return true // a repeat
 	case req.GetReset_():
-		r.sched.AddCache(c.name, c.region)
+		cs.sched.AddCache(c.name, c.region)
 		if c.incarnation == 0 { // it has not been heard from in this generation
 			for _, st := range req.GetStaged() {
-				r.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, st.GetParts(), st.GetAgeS())
+				cs.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, st.GetParts(), st.GetAgeS())
 			}
 		}
 		c.incarnation, c.down, c.stats = req.GetIncarnation(), false, nil
@@ -95,7 +107,7 @@ func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
 	case !known || req.GetSeq() != c.seq+1:
 		return false
 	}
-	c.seq, c.heard, c.complete = req.GetSeq(), r.now, !req.GetPartial()
+	c.seq, c.heard, c.complete = req.GetSeq(), cs.now, !req.GetPartial()
 	remains := make(map[uint64]uint64, len(req.GetEvicting()))
 	for _, file := range req.GetEvicting() {
 		remains[file] = 0
@@ -104,36 +116,36 @@ func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
 		if _, evicting := remains[file]; evicting {
 			remains[file] = req.GetParts()[i]
 		} else {
-			r.sched.SetWarmth(c.name, file, req.GetParts()[i])
+			cs.sched.SetWarmth(c.name, file, req.GetParts()[i])
 		}
 	}
-	r.sched.SetDelayed(c.name, req.GetDelayed())
+	cs.sched.SetDelayed(c.name, req.GetDelayed())
 	c.failing = req.GetFailing()
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}
 		if c.stats == nil {
-			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
+			c.rateFrom.at, c.rateFrom.bytes = cs.now, float64(fetched(stats))
 		} else {
 			traffic.Fetched = max(0, fetched(stats)-fetched(c.stats))
 		}
-		if dt := r.now - c.rateFrom.at; dt >= min(r.lease(), 5) {
+		if dt := cs.now - c.rateFrom.at; dt >= min(cs.lease(), 5) {
 			c.rate = max(0, float64(fetched(stats))-c.rateFrom.bytes) / dt
-			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
+			c.rateFrom.at, c.rateFrom.bytes = cs.now, float64(fetched(stats))
 		}
 		first := c.stats == nil
 		c.stats = stats
-		r.sched.SetTraffic(c.name, traffic)
-		if first && r.sizesKnown(c.region) {
-			r.sched.Repin(c.region)
+		cs.sched.SetTraffic(c.name, traffic)
+		if first && cs.sizesKnown(c.region) {
+			cs.sched.Repin(c.region)
 		}
 	}
-	c.retained = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
+	c.retained = cs.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {
-		for _, id := range r.sched.Unavailable(u.GetFile()) {
-			r.lacksInput(id, u.GetFile(), u.GetReason())
+		for _, id := range cs.sched.Unavailable(u.GetFile()) {
+			cs.backlog.lacksInput(id, u.GetFile(), u.GetReason())
 		}
 	}
-	c.deliver(r.id)
+	c.deliver(cs.id)
 	return true
 }
 
@@ -141,43 +153,44 @@ func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
 func fetched(stats *api.CacheStats) int64 { return stats.GetOriginBytes() + stats.GetRegionBytes() }
 
 // warmthKnown reports whether binding may begin: right after an election, unknown is not cold.
-func (r *reconciler) warmthKnown() bool {
-	if r.now >= warmthGrace {
+func (cs *caches) warmthKnown() bool {
+	if cs.now >= warmthGrace {
 		return true
 	}
-	for _, n := range r.dir.Servers(api.Role_ROLE_CACHE, "") {
-		if c := r.caches[n.GetName()]; c == nil || !c.complete {
+	for _, n := range cs.dir.Servers(api.Role_ROLE_CACHE, "") {
+		if c := cs.byName[n.GetName()]; c == nil || !c.complete {
 			return false
 		}
 	}
 	return true
 }
 
-func (r *reconciler) sweepCaches() {
-	for name, c := range r.caches {
-		gone := r.dir.Node(name) == nil
-		if !c.down && (gone || r.now > max(c.heard+cacheLeases*r.lease(), r.graceUntil)) {
+func (cs *caches) sweep() {
+	for name, c := range cs.byName {
+		gone := cs.dir.Node(name) == nil
+		if !c.down && (gone || cs.now > max(c.heard+cacheLeases*cs.lease(), cs.graceUntil)) {
 			c.down, c.rate = true, 0
-			r.sched.RemoveCache(name)
+			cs.sched.RemoveCache(name)
 		}
 	}
 }
 
 // Owner implements schedule.Source.
-func (r *reconciler) Owner(file uint64, region string) string {
-	for _, n := range content.Owners(file, r.dir.Servers(api.Role_ROLE_CACHE, region)) {
-		if c := r.caches[n.GetName()]; c != nil && !c.down {
+func (cs *caches) Owner(file uint64, region string) string {
+	for _, n := range content.Owners(file, cs.dir.Servers(api.Role_ROLE_CACHE, region)) {
+		if c := cs.byName[n.GetName()]; c != nil && !c.down {
 			return c.name
 		}
 	}
 	return ""
 }
 
-// order passes the planner's orders to the caches concerned.
-func (r *reconciler) order(all []schedule.Orders) {
+// plan passes the planner's new orders to the caches concerned, and reports whether it has more.
+func (cs *caches) plan() bool {
+	all, more := cs.sched.Plan()
 	for _, o := range all {
 		owner := func(file uint64) *api.OrdersResponse {
-			if c := r.caches[r.Owner(file, o.Region)]; c != nil {
+			if c := cs.byName[cs.Owner(file, o.Region)]; c != nil {
 				return c.pending()
 			}
 			return &api.OrdersResponse{}
@@ -187,21 +200,22 @@ func (r *reconciler) order(all []schedule.Orders) {
 			to.Unstage = append(to.Unstage, file)
 		}
 		for _, st := range o.Stage {
-			if file, err := catalog.File(r.db, st.File); r.check(err) {
+			if file, err := catalog.File(cs.db, st.File); cs.check(err) {
 				to := owner(st.File)
 				to.Stage = append(to.Stage, &api.Stage{File: file, Parts: st.Parts, FromRegion: st.From})
 			}
 		}
 		for _, rk := range o.Ranks {
-			to := r.caches[rk.Cache].pending()
+			to := cs.byName[rk.Cache].pending()
 			to.Ranks = append(to.Ranks, &api.Ranked{File: rk.File, Rank: wireRank(rk.Rank)})
 		}
-		for _, n := range r.dir.Servers(api.Role_ROLE_CACHE, o.Region) {
-			if c := r.caches[n.GetName()]; c != nil {
-				c.deliver(r.id)
+		for _, n := range cs.dir.Servers(api.Role_ROLE_CACHE, o.Region) {
+			if c := cs.byName[n.GetName()]; c != nil {
+				c.deliver(cs.id)
 			}
 		}
 	}
+	return more
 }
 
 func wireRank(rank schedule.Rank) api.Rank {
@@ -242,7 +256,7 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 	}
 	call := make(chan *api.OrdersResponse, 1)
 	r.post(func() {
-		c := r.cache(auth.Caller(ctx))
+		c := r.caches.cache(auth.Caller(ctx))
 		if req.GetGeneration() == r.id && req.GetSeq() == c.sent.GetSeq() {
 			c.sent = nil
 		}
@@ -257,4 +271,53 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 		return &api.OrdersResponse{Generation: req.GetGeneration(), Seq: req.GetSeq()}, nil
 	}
 	return resp, err
+}
+
+// snapshotsArriving reports whether large caches are still telling a new leader what they hold.
+// Jobs that are known to be warm can start meanwhile, but staging would take the rest for cold.
+func (cs *caches) snapshotsArriving() bool {
+	if cs.now < cs.lease() {
+		for _, c := range cs.byName {
+			if !c.down && !c.complete && cs.now < c.heard+warmthGrace {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// sizesKnown reports whether every cache of a region has given this generation an account of itself.
+func (cs *caches) sizesKnown(region string) bool {
+	return !slices.ContainsFunc(cs.dir.Servers(api.Role_ROLE_CACHE, region), func(n *api.Node) bool {
+		c := cs.byName[n.GetName()]
+		return c == nil || c.stats == nil
+	})
+}
+
+// judgeEvictions lets c evict from files, so that only some parts of each remain, and returns those that it may not.
+func (cs *caches) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint64) (retained []uint64) {
+	if len(files) == 0 || !cs.pins.pinInherited(c.region) {
+		return files
+	}
+	for _, file := range files {
+		if cs.sched.MustKeep(c.name, file) {
+			retained = append(retained, file)
+		} else {
+			cs.sched.SetWarmth(c.name, file, remains[file])
+		}
+	}
+	return retained
+}
+
+// whyFailing says why a cache could not fetch one of a job's inputs, if one has told.
+func (cs *caches) whyFailing(inputs []schedule.Input) string {
+	for _, name := range slices.Sorted(maps.Keys(cs.byName)) {
+		c := cs.byName[name]
+		for _, u := range c.failing {
+			if !c.down && slices.ContainsFunc(inputs, func(in schedule.Input) bool { return in.File == u.GetFile() }) {
+				return fmt.Sprintf("the last try to fetch an input to region %s failed: %s", c.region, u.GetReason())
+			}
+		}
+	}
+	return ""
 }

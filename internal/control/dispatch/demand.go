@@ -54,9 +54,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an offer needs a factory's name, a machine with cores, and a cycle"))
 	}
 	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
-		at := r.site(site.GetName())
+		at := r.sites.get(site.GetName())
 		key := at.loan(req.GetFactory())
-		resp := r.pilotStates(at, req.GetFactory())
+		resp := r.sites.pilotStates(at, req.GetFactory())
 		f := &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		f.noteHosts(at, req.GetFactory())
 		at.factories[req.GetFactory()] = f
@@ -72,10 +72,10 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			req.Lendable = 0
 		}
 		f.steady = !m.Reclaimable && req.GetLendable() > 0
-		r.sched.SetSupply(key, m, int(req.GetLendable()))
+		r.sites.sched.SetSupply(key, m, int(req.GetLendable()))
 		m.Place = retry.Place(at.name, "", "")
-		if !r.storesFull && !at.draining {
-			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
+		if !r.health.Stores.Full && !at.draining {
+			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
 			r.repack(site.GetRegion())
 		}
 		return resp
@@ -115,8 +115,8 @@ func (f *factory) likely(site string, m schedule.Machine) (machines []schedule.M
 }
 
 // steadyLenders names the sites whose factories offer machines that are never reclaimed.
-func (r *reconciler) steadyLenders() (names []string) {
-	for _, s := range r.sites {
+func (ss *sites) steadyLenders() (names []string) {
+	for _, s := range ss.byName {
 		if slices.ContainsFunc(slices.Collect(maps.Values(s.factories)), func(f *factory) bool { return f.steady }) {
 			names = append(names, s.name)
 		}
@@ -126,8 +126,8 @@ func (r *reconciler) steadyLenders() (names []string) {
 }
 
 // pilotStates says what has become of a factory's pilots.
-func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
-	resp := &api.OfferResponse{Incomplete: r.now < r.graceUntil}
+func (ss *sites) pilotStates(s *site, factory string) *api.OfferResponse {
+	resp := &api.OfferResponse{Incomplete: ss.now < ss.graceUntil}
 	if f := s.factories[factory]; f != nil {
 		resp.Left = f.left
 	}
@@ -135,7 +135,7 @@ func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
 		if !madeBy(factory, p.name) {
 			continue
 		}
-		if r.gone(p) {
+		if p.gone(ss.generation) {
 			resp.Left = append(resp.Left, p.name)
 		} else {
 			resp.Connected = append(resp.Connected, p.name)
@@ -145,12 +145,6 @@ func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
 	}
 	slices.Sort(resp.Connected)
 	return resp
-}
-
-// gone reports whether a pilot no longer counts against its site's limits. A broken connection frees its jobs
-// early, but says little of the pilot, which may be behind a gateway that is restarting.
-func (r *reconciler) gone(p *pilot) bool {
-	return p.request.GetLeaving() || p.expired && (p.hungUp == 0 || r.now >= p.heard+r.lease())
 }
 
 // forget keeps a pilot's name for its factory, to which one that came and went within a cycle would look like a failure.
@@ -186,4 +180,10 @@ func (r *reconciler) patience(id uint64) float64 {
 		}
 	}
 	return 0
+}
+
+// gone reports whether a pilot no longer counts against its site's limits. A broken connection frees its jobs
+// early, but says little of the pilot, which may be behind a gateway that is restarting.
+func (p *pilot) gone(g *generation) bool {
+	return p.request.GetLeaving() || p.expired && (p.hungUp == 0 || g.now >= p.heard+g.lease())
 }

@@ -54,7 +54,7 @@ func TestAFactorysNextPilotIsExpectedOnTheSameHostOnlyForAWhile(t *testing.T) {
 }
 
 func TestAFactoryIsToldTheTimeThatItsPilotsJoinedWith(t *testing.T) {
-	r := &reconciler{settings: &api.Settings{LeaseS: 60}}
+	r := &sites{generation: &generation{settings: &api.Settings{LeaseS: 60}}}
 	s := &site{pilots: map[string]*pilot{"f-a": {name: "f-a", firstLeft: 600, request: &api.SyncRequest{TimeLeftS: new(570.0)}}}}
 	if got := r.pilotStates(s, "f").GetLongestS(); got != 600 {
 		t.Errorf("it is told %g s", got)

@@ -9,9 +9,9 @@ import (
 // ForgetWaiting has the scheduler drop a task's first job, as a bug would.
 func (s *Service) ForgetWaiting(ctx context.Context, task uint64) bool {
 	forgot, _ := ask(ctx, s, func(r *reconciler) bool {
-		had := r.tasks[task] != nil && r.sched.HasWaiting(task)
-		r.sched.WithdrawJob(task, 0)
-		return had && !r.sched.HasWaiting(task)
+		had := r.backlog.tasks[task] != nil && r.backlog.sched.HasWaiting(task)
+		r.backlog.sched.WithdrawJob(task, 0)
+		return had && !r.backlog.sched.HasWaiting(task)
 	})
 	return forgot
 }

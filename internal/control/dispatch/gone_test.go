@@ -7,7 +7,7 @@ import (
 )
 
 func TestAPilotWhoseConnectionBrokeCountsForItsFactoryForAWholeLease(t *testing.T) {
-	r := &reconciler{settings: &api.Settings{LeaseS: 60}}
+	r := &sites{generation: &generation{settings: &api.Settings{LeaseS: 60}}}
 	s := &site{pilots: map[string]*pilot{"f-a": {name: "f-a", heard: 100, hungUp: 101, expired: true}}}
 	for now, want := range map[float64]int{140: 1, 160: 0} {
 		r.now = now

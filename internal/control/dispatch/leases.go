@@ -22,7 +22,7 @@ const leasesPerTurn = 2000
 // sweepLeases decides how many leases to check next: all of a small fleet's, and
 // enough of a large one's to go round sweepsPerLease times a lease.
 func (r *reconciler) sweepLeases() {
-	if len(r.tasks) == 0 && len(r.attempts) == 0 {
+	if len(r.backlog.tasks) == 0 && len(r.attempts) == 0 {
 		r.lastProgress = r.now
 	}
 	share := min(1, (r.now-r.lastSweep)*sweepsPerLease/r.lease())
@@ -34,7 +34,7 @@ func (r *reconciler) checkLeases() {
 	for range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
-		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 || !r.gone(p) {
+		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 || !p.gone(r.generation) {
 			r.checkLease(p)
 			r.cursor++
 		} else {
@@ -58,7 +58,7 @@ func (r *reconciler) checkLease(p *pilot) {
 			r.disenrol(p) // until its next request, by whichever relay
 		}
 		p.site.lent += (r.now - p.checked) * float64(p.request.GetMachine().GetTotal().GetCores())
-		if p.restUntil > p.checked {
+		if p.health.RestsAt(p.checked) {
 			r.recount(p)
 		}
 	case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
@@ -75,7 +75,6 @@ func (r *reconciler) checkLease(p *pilot) {
 
 func (r *reconciler) forget(p *pilot) {
 	delete(r.pilots, p.id)
-	delete(r.ailments, p)
 	if p.site.pilots[p.name] == p {
 		p.site.forget(p)
 	}
@@ -103,7 +102,7 @@ func (r *reconciler) deadline(p *pilot) float64 {
 
 func (r *reconciler) expire(p *pilot) {
 	p.expired, p.open = true, false
-	delete(r.troubled, p)
+	r.health.Silent(&p.health)
 	r.disenrol(p)
 	if len(p.attempts) > 0 {
 		r.metrics.expired.Inc()
@@ -116,8 +115,8 @@ func (r *reconciler) expire(p *pilot) {
 // bound elsewhere, it carries on.
 func (r *reconciler) orphan(p *pilot) {
 	for _, a := range p.attempts {
-		if a.movesTo != nil { // there is no output left to keep, so any site will do
-			a.movesTo = nil
+		if a.stall.Sites != nil { // there is no output left to keep, so any site will do
+			a.stall.Sites = nil
 			r.withdrawOffer(a)
 		}
 		r.orphanAttempt(a)
@@ -129,7 +128,7 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 		return
 	}
 	j := r.job(a.id.JobID)
-	r.pin(a, j)
+	r.pins.pin(a, j)
 	r.sched.End(a.id, nil)
 	r.orphans[a.id.JobID] = a
 	r.offerOrphan(a, j)
@@ -137,17 +136,17 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 
 func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 	if j != nil && j.State == queue.Running {
-		spec := r.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
+		spec := r.backlog.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
 		spec.CutFrom = spec.End // its place is taken as a whole
 		spec.Done = max(spec.Done, a.usage.GetSavedS())
-		if a.movesTo != nil {
-			tag := api.SitesTag(a.movesTo)
-			r.admitJobSites(a.id.Task, &api.Needs{Tags: []string{tag}})
+		if a.stall.Sites != nil {
+			tag := api.SitesTag(a.stall.Sites)
+			r.backlog.admitJobSites(a.id.Task, &api.Needs{Tags: []string{tag}})
 			if !slices.Contains(spec.Needs.Tags, tag) {
 				spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), tag)
 			}
 		}
-		r.sched.Offer(spec)
+		r.backlog.sched.Offer(spec)
 	}
 }
 
@@ -155,6 +154,6 @@ func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 func (r *reconciler) withdrawOffer(a *attempt) {
 	if r.orphans[a.id.JobID] == a {
 		delete(r.orphans, a.id.JobID)
-		r.sched.Withdraw(a.id.JobID)
+		r.backlog.sched.Withdraw(a.id.JobID)
 	}
 }

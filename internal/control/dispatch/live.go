@@ -30,21 +30,26 @@ func (s *Service) Live(ctx context.Context) (*api.GridState, error) {
 }
 
 func (r *reconciler) live() *api.GridState {
-	state := &api.GridState{Problems: r.troubles()}
+	state := &api.GridState{Problems: r.health.Problems()}
+	maps.DeleteFunc(r.oversized, func(a *attempt, _ bool) bool { return r.health.Stores.TooLarge(a.resultBytes) == "" })
+	if n := len(r.oversized); n > 0 {
+		state.Problems = slices.Insert(state.Problems, 0, fmt.Sprintf("%d finished jobs have outputs of over %s, which fit no two stores", n, units.Size(r.health.Stores.Largest).Human()))
+	}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), Caches: map[string]*api.Traffic{}, LinkCapacityBytesPerS: r.sched.LinkRate(region.GetName())}
+		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), Caches: map[string]*api.Traffic{}, LinkCapacityBytesPerS: r.caches.sched.LinkRate(region.GetName())}
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
-		state.Sites = append(state.Sites, &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).problem()})
+		problem := cmp.Or(r.sites.get(site.GetName()).problem(), r.health.SiteProblem(site.GetName()))
+		state.Sites = append(state.Sites, &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: problem})
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.sites)) {
-		if s := r.sites[name]; s.region == "" && s.tally.pilots > 0 {
+	for _, name := range slices.Sorted(maps.Keys(r.sites.byName)) {
+		if s := r.sites.get(name); s.region == "" && s.tally.pilots > 0 {
 			state.Sites = append(state.Sites, &api.SiteState{Name: name})
 		}
 	}
-	for _, c := range r.caches {
+	for _, c := range r.caches.byName {
 		if region := regions[c.region]; region != nil {
 			region.OriginBytes += fetched(c.stats)
 			region.ServedBytes += c.stats.GetServedBytes()
@@ -59,7 +64,7 @@ func (r *reconciler) live() *api.GridState {
 		}
 	}
 	for _, site := range state.Sites {
-		at := r.site(site.GetName())
+		at := r.sites.get(site.GetName())
 		t := at.tally
 		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
 		site.Pilots, site.Cores, site.CoresBusy, site.BusyPilots = t.pilots, t.cores, t.computing+t.stalled, maps.Clone(at.busy)
@@ -71,7 +76,7 @@ func (r *reconciler) live() *api.GridState {
 	if held := r.rations.held(); held != "" {
 		state.Warnings = append(state.Warnings, held)
 	}
-	if idle := r.now - r.lastProgress; r.storesFull || idle > stuckLeases*r.lease() {
+	if idle := r.now - r.lastProgress; r.health.Stores.Full || idle > stuckLeases*r.lease() {
 		if cause := r.stuck(); cause != "" {
 			state.Problems = append(state.Problems, fmt.Sprintf("nothing has computed or committed for %s: %s", human(idle), cause))
 		}
@@ -85,7 +90,7 @@ type tally struct{ pilots, busy, unisolated, cores, computing, stalled uint32 }
 // recount brings p's part of its site's tally up to date.
 func (r *reconciler) recount(p *pilot) {
 	var now tally
-	if !p.expired && p.request != nil && (p.enrolled || r.troubled[p] || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
+	if !p.expired && p.request != nil && (p.enrolled || !r.health.Fit(&p.health) || len(p.attempts) > 0 || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
 		if p.request.GetMachine().GetUnisolated() {
 			now.unisolated = 1
@@ -133,9 +138,9 @@ func (r *reconciler) stuck() string {
 		working = working || p.enrolled
 	}
 	switch {
-	case len(r.tasks) == 0 && len(r.attempts) == 0:
+	case len(r.backlog.tasks) == 0 && len(r.attempts) == 0:
 		return ""
-	case r.storesFull:
+	case r.health.Stores.Full:
 		return "the stores are full, so no job starts; free space with `tess rm`, or add a store"
 	case uploading > 0:
 		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading)
@@ -143,8 +148,8 @@ func (r *reconciler) stuck() string {
 		return r.rations.held()
 	case !working:
 		return "jobs are queued, and no pilot takes work"
-	case len(r.attempts) == 0 && len(r.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():
-		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.steadyLenders(), ", "))
+	case len(r.attempts) == 0 && len(r.sites.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():
+		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.sites.steadyLenders(), ", "))
 	case len(r.attempts) > 0 || r.sched.Runnable():
 		return "jobs wait for their inputs; check the origins, caches and links"
 	}
@@ -156,6 +161,6 @@ func human(seconds float64) string { return units.Duration(api.Duration(seconds)
 // WarmBytes returns, for each region that holds any of the files, how many of their bytes it holds.
 func (s *Service) WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64 {
 	in := inputs(files, sizes)
-	warm, _ := ask(ctx, s, func(r *reconciler) map[string]int64 { return r.sched.Warmth(in) }) // between leaders nothing is known
+	warm, _ := ask(ctx, s, func(r *reconciler) map[string]int64 { return r.caches.sched.Warmth(in) }) // between leaders nothing is known
 	return warm
 }

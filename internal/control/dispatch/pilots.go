@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
@@ -37,15 +38,14 @@ type pilot struct {
 	won      []schedule.AttemptID // those of over that committed and have checkpoints
 	doubting bool                 // it mentions attempts of which the log is being asked
 
-	strikes   int
-	spoiltFor string // the user whose job last ended in a system fault on it, unless one has succeeded since
-	restUntil float64
+	health health.Pilot
 }
 
 func (r *reconciler) pilot(id uint64, claims *api.Claims) *pilot {
 	p := r.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now, checked: r.now}
+		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.sites.get(claims.GetSite()), heard: r.now, checked: r.now}
+		p.health = health.Pilot{ID: id, Name: p.name, Site: p.site.name}
 		r.pilots[id], r.roll = p, append(r.roll, p)
 		if p.site.pilots[p.name] == nil {
 			p.site.pilots[p.name] = p
@@ -159,7 +159,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		case a.listed || !a.logged || a.ending:
 		case a.seen:
 			r.abort(a, api.Cause_CAUSE_LOST, "its pilot dropped it without a report")
-		case p.request.GetLeaving() || r.troubled[p]:
+		case p.request.GetLeaving() || p.health.Troubled():
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:
 			reply.bind = append(reply.bind, a.id)
@@ -261,11 +261,6 @@ func (r *reconciler) takeRequest(p *pilot) {
 		r.sched.Reclaimed(p.site.name)
 	}
 	r.hearTrouble(p)
-	for _, h := range p.request.GetHeld() {
-		if a := r.own(p, h.GetId()); a != nil {
-			r.hearStuck(a, h)
-		}
-	}
 	r.enrol(p)
 	r.sched.SetCongested(p.id, p.request.GetBacklogBytes() > congestedBytes)
 	for _, h := range p.request.GetHeld() {
@@ -280,7 +275,7 @@ func (r *reconciler) takeRequest(p *pilot) {
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		r.hearUnsaved(a, was)
 		r.sched.Observe(a.id, usage(a.usage))
-		r.unpinRedone(a)
+		r.pins.unpinRedone(a)
 		r.hearTrim(a, h)
 		if h.GetMovable() && !a.displaced {
 			r.sched.SetMovable(a.id, a.usage.GetStalledS())
@@ -303,9 +298,10 @@ func (r *reconciler) enrol(p *pilot) {
 		p.dismissed = true
 	}
 	if !p.dismissed && !p.enrolled && !slices.Contains(req.GetMachine().GetTags(), api.SafeguardsTag) { // it entered under an earlier leader
-		p.dismissed, p.site.fault, p.site.faultUntil = true, api.TooOld("pilot "+p.name).Error(), r.now+orphanLeases*r.lease()
+		p.dismissed = true
+		r.health.Complain(&p.health, api.TooOld("pilot "+p.name).Error(), orphanLeases*r.lease())
 	}
-	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
+	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.health.Fit(&p.health)
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
@@ -326,10 +322,10 @@ func (r *reconciler) enrol(p *pilot) {
 	for _, a := range p.attempts {
 		j := a.job
 		a.job = nil
-		if a.stuck != api.Trouble_TROUBLE_UNSPECIFIED && !a.ending && r.orphans[a.id.JobID] == a && !r.sched.Offers(a.id.JobID) {
+		if a.stall.Offered != api.Trouble_TROUBLE_UNSPECIFIED && !a.ending && r.orphans[a.id.JobID] == a && !r.backlog.sched.Offers(a.id.JobID) {
 			r.offerOrphan(a, r.job(a.id.JobID)) // its task has been read afresh since
 		}
-		if known || a.ending || a.stuck != api.Trouble_TROUBLE_UNSPECIFIED || r.sched.Counts(a.id, p.id) {
+		if known || a.ending || a.stall.Offered != api.Trouble_TROUBLE_UNSPECIFIED || r.sched.Counts(a.id, p.id) {
 			continue
 		}
 		r.withdrawOffer(a)

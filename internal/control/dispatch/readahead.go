@@ -18,14 +18,14 @@ const jobsPerReader = 16
 // readWaiting starts to read the jobs that the changes say wait, while the loop is busy with its last turn. Every piece that ends
 // or is trimmed makes another wait, and reading those took a third of the loop.
 // Each job is at least as new as its change; what happened to it later is in later changes.
-func (r *reconciler) readWaiting(changes []queue.Change) func() []*queue.Job {
+func (g *generation) readWaiting(changes []queue.Change) func() []*queue.Job {
 	ids := make([]schedule.JobID, len(changes))
 	for i, c := range changes {
 		if c.Kind == queue.JobWaiting || c.Kind == queue.PieceWaiting {
 			ids[i] = schedule.JobID{Task: c.Task.ID, Job: c.Job}
 		}
 	}
-	return r.readAhead(ids)
+	return g.readAhead(ids)
 }
 
 // readInherited reads the jobs that enrolling the pilots will tell the scheduler of. After an election that is all that run.
@@ -48,7 +48,7 @@ func (r *reconciler) readInherited(pilots []*pilot) {
 
 // readAhead reads jobs on other cores, but for ids that are zero. The function returned waits for them.
 // One that is nil is left to the loop, which then also meets any error.
-func (r *reconciler) readAhead(ids []schedule.JobID) func() []*queue.Job {
+func (g *generation) readAhead(ids []schedule.JobID) func() []*queue.Job {
 	var wanted []int
 	for i, id := range ids {
 		if id.Task != 0 {
@@ -60,7 +60,7 @@ func (r *reconciler) readAhead(ids []schedule.JobID) func() []*queue.Job {
 	var reading sync.WaitGroup
 	for some := range slices.Chunk(wanted, max(jobsPerReader, 2*len(wanted)/runtime.GOMAXPROCS(0))) {
 		reading.Go(func() {
-			_ = r.Log.View(func(db pebble.Reader) (err error) {
+			_ = g.Log.View(func(db pebble.Reader) (err error) {
 				var v *queue.View
 				for _, i := range some {
 					if v == nil || v.ID != ids[i].Task {

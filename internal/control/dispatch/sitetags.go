@@ -5,45 +5,29 @@ import (
 	"slices"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 )
 
 // A task that is limited to some sites needs a tag that names them. A pilot has that tag if its token is one of those sites'.
 
-// admitSites gives a tag of a runnable task, or of one of its jobs, to its sites.
-func (r *reconciler) admitSites(task uint64, needs *api.Needs) {
+// admit gives a tag of a runnable task, or of one of its jobs, to its sites.
+func (ss *sites) admit(task uint64, needs *api.Needs) {
 	for _, tag := range needs.GetTags() {
 		for _, name := range api.TagSites(tag) {
-			s := r.site(name)
+			s := ss.get(name)
 			if s.tags[tag] == nil {
 				s.tags[tag] = map[uint64]bool{}
-				r.reenrol(s)
+				ss.reenrol(s)
 			}
 			s.tags[tag][task] = true
 		}
 	}
 }
 
-// admitJobSites is for a job that the scheduler is reading, which may name sites of its own.
-// It leaves the work to the next turn, since the scheduler cannot hear of pilots meanwhile.
-func (r *reconciler) admitJobSites(task uint64, needs *api.Needs) {
-	for _, tag := range needs.GetTags() {
-		if slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !r.site(name).tags[tag][task] }) {
-			r.post(func() {
-				if r.tasks[task] != nil {
-					r.admitSites(task, needs)
-				}
-			})
-			return
-		}
-	}
-}
-
-// forgetSites is for a task that has ended. Pilots keep its tags until they next enrol, which does no harm.
-func (r *reconciler) forgetSites(t *queue.Task) {
-	for _, s := range r.sites {
+// dismiss is for a task that has ended. Pilots keep its tags until they next enrol, which does no harm.
+func (ss *sites) dismiss(task uint64) {
+	for _, s := range ss.byName {
 		for tag, tasks := range s.tags {
-			if delete(tasks, t.ID); len(tasks) == 0 {
+			if delete(tasks, task); len(tasks) == 0 {
 				delete(s.tags, tag)
 			}
 		}
@@ -75,11 +59,11 @@ func (r *reconciler) reenrol(s *site) {
 	}
 }
 
-// drainSites stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
-func (r *reconciler) drainSites() {
-	for _, name := range slices.Sorted(maps.Keys(r.sites)) {
-		if s := r.sites[name]; s.follow(r.dir) {
-			r.reenrol(s)
+// drain stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
+func (ss *sites) drain() {
+	for _, name := range slices.Sorted(maps.Keys(ss.byName)) {
+		if s := ss.byName[name]; s.follow(ss.dir) {
+			ss.reenrol(s)
 		}
 	}
 }

@@ -13,39 +13,39 @@ import (
 // tasksPerSweep bounds the time that a sweep spends on looking for them.
 const tasksPerSweep = 500
 
-// sweepTasks suspects each task that has waiting jobs in the log and none in the scheduler. Word of those may only be on its way,
+// sweep suspects each task that has waiting jobs in the log and none in the scheduler. Word of those may only be on its way,
 // so the verdict waits for a write to the log, by which all earlier changes and answers have come. Any of them clears the task.
-func (r *reconciler) sweepTasks() {
-	if r.judging {
+func (b *backlog) sweep() {
+	if b.judging {
 		return
 	}
-	if len(r.toLookAt) == 0 {
-		r.toLookAt = slices.Collect(maps.Keys(r.tasks))
+	if len(b.toLookAt) == 0 {
+		b.toLookAt = slices.Collect(maps.Keys(b.tasks))
 	}
-	n := min(len(r.toLookAt), tasksPerSweep)
-	for _, task := range r.toLookAt[:n] {
-		if r.tasks[task] == nil || r.holding[task] || r.sched.HasWaiting(task) {
+	n := min(len(b.toLookAt), tasksPerSweep)
+	for _, task := range b.toLookAt[:n] {
+		if b.tasks[task] == nil || b.holding[task] || b.sched.HasWaiting(task) {
 			continue
 		}
-		if p, err := queue.ReadProgress(r.db, task); r.check(err) && p.GetWaiting() > 0 {
-			r.suspects[task] = true
+		if p, err := queue.ReadProgress(b.db, task); b.check(err) && p.GetWaiting() > 0 {
+			b.suspects[task] = true
 		}
 	}
-	r.toLookAt = r.toLookAt[n:]
-	if len(r.suspects) > 0 {
-		r.judging = true
-		r.log(&queue.Op{}, r.rescueSuspects)
+	b.toLookAt = b.toLookAt[n:]
+	if len(b.suspects) > 0 {
+		b.judging = true
+		b.log(&queue.Op{}, b.rescueSuspects)
 	}
 }
 
-func (r *reconciler) rescueSuspects(confirmed bool) {
-	for task := range r.suspects {
+func (b *backlog) rescueSuspects(confirmed bool) {
+	for task := range b.suspects {
 		if confirmed {
-			r.metrics.stranded.Inc()
-			r.Node.Log.Error("the scheduler had forgotten waiting jobs, and reads them again; please report this bug", "task", task)
-			r.sched.Reread(task)
+			b.metrics.stranded.Inc()
+			b.Node.Log.Error("the scheduler had forgotten waiting jobs, and reads them again; please report this bug", "task", task)
+			b.sched.Reread(task)
 		}
 	}
-	clear(r.suspects)
-	r.judging = false
+	clear(b.suspects)
+	b.judging = false
 }

@@ -1,100 +1,39 @@
 package dispatch
 
 import (
-	"fmt"
-	"maps"
 	"slices"
-	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/health"
 )
 
-// A pilot that is alive but gets nowhere says so, and gets no work meanwhile. Attempts that stay stuck on it become
-// orphans, as a silent pilot's do: they are given up only when another pilot takes their jobs.
+// Attempts that stay stuck on a troubled pilot become orphans, as a silent pilot's do: they are given up only when another pilot takes their jobs.
 
-const (
-	// stuckForLeases is how long an attempt is left to a pilot that has said that it is stuck.
-	stuckForLeases = 2
-	// mostReprieves bounds how long pilots that keep falling ill and recovering can hold up another's job.
-	mostReprieves = 10
-	// troubledShown is how many such pilots get a line each among the grid's problems.
-	troubledShown = 5
-)
-
-// troubleWords continues a sentence about a pilot.
-func troubleWords(t api.Trouble) string {
-	switch t {
-	case api.Trouble_TROUBLE_DISK:
-		return "has a disk that takes no writes"
-	case api.Trouble_TROUBLE_STORES:
-		return "reaches only stores that can take nothing, or cannot reach any store"
-	default:
-		return "cannot work"
-	}
-}
-
-// hearTrouble notes whether p now says that it gets nowhere.
+// hearTrouble takes what p says of its own health, and of how that holds up its attempts.
 func (r *reconciler) hearTrouble(p *pilot) {
-	trouble, was := p.request.GetTrouble(), r.ailments[p]
-	if trouble == api.Trouble_TROUBLE_UNSPECIFIED {
-		delete(r.troubled, p)
-		delete(r.ailments, p)
-		if was != trouble {
-			r.reprieve(p.site, was)
-		}
-		return
-	}
-	r.ailments[p] = trouble
-	if trouble == api.Trouble_TROUBLE_STORES && r.storesUp == 1 { // no pilot finds a store with a partner, and all go on computing
-		delete(r.troubled, p)
-	} else if !r.troubled[p] {
-		r.troubled[p] = true
-		r.Node.Log.Warn("a pilot gets no work, since it "+troubleWords(trouble), "site", p.site.name, "pilot", p.name)
-	}
-}
-
-// reprieve is for when a pilot of s has recovered from a trouble. Those that shared it are about to notice the same, so
-// their attempts are left to them afresh, or the first would take the others' jobs. A disk is shared only within a site.
-func (r *reconciler) reprieve(s *site, trouble api.Trouble) {
-	stores, healing := trouble == api.Trouble_TROUBLE_STORES, &s.disksHealing
-	if stores {
-		healing = &r.storesHealing
-	}
-	if r.now < *healing {
-		return
-	}
-	*healing = r.now + r.lease()/2
-	for p := range r.troubled {
-		if r.ailments[p] != trouble || !stores && p.site != s {
-			continue
-		}
-		for _, a := range p.attempts {
-			if a.stuckSince > 0 && a.reprieves < mostReprieves {
-				a.reprieves++
-				a.stuckSince, a.stuck, a.movesTo = r.now, api.Trouble_TROUBLE_UNSPECIFIED, nil
+	trouble := p.request.GetTrouble()
+	for _, id := range r.health.Hear(&p.health, trouble) {
+		for _, a := range r.pilots[id].attempts {
+			if r.health.Reprieve(&a.stall) {
 				r.withdrawOffer(a)
 			}
 		}
 	}
-}
-
-// hearStuck notes whether a is held up by its pilot's trouble, and offers its job to others if that lasts.
-func (r *reconciler) hearStuck(a *attempt, h *api.Held) {
-	r.hearResult(a, h.GetResultBytes())
-	trouble := a.pilot.request.GetTrouble()
-	if !h.GetStuck() || trouble == api.Trouble_TROUBLE_STORES && r.storesUp < 2 {
-		a.stuckSince, a.stuck, a.movesTo = 0, api.Trouble_TROUBLE_UNSPECIFIED, nil
-		return
-	}
-	if a.stuckSince == 0 {
-		a.stuckSince = r.now
-	}
-	if r.now >= a.stuckSince+stuckForLeases*r.lease() {
-		r.offerStuck(a, trouble)
-	}
-	// No other pilot has taken it, and this one cannot end it. One that is cut off from the stores can.
-	if wait := r.settings.GetMaxWaitS(); a.stuck == api.Trouble_TROUBLE_DISK && wait > 0 && r.now >= a.stuckSince+wait {
-		r.giveUp(a)
+	for _, h := range p.request.GetHeld() {
+		a := r.own(p, h.GetId())
+		if a == nil {
+			continue
+		}
+		if a.resultBytes = h.GetResultBytes(); r.health.Stores.TooLarge(a.resultBytes) != "" {
+			r.oversized[a] = true
+		}
+		if r.health.Overdue(&p.health, &a.stall, h.GetStuck()) {
+			r.offerStuck(a, trouble)
+		}
+		// No other pilot has taken it, and this one cannot end it. One that is cut off from the stores can.
+		if wait := r.settings.GetMaxWaitS(); a.stall.Offered == api.Trouble_TROUBLE_DISK && wait > 0 && r.now >= a.stall.Since+wait {
+			r.giveUp(a)
+		}
 	}
 }
 
@@ -104,9 +43,9 @@ func (r *reconciler) offerStuck(a *attempt, trouble api.Trouble) {
 	if !worth {
 		trouble = api.Trouble_TROUBLE_UNSPECIFIED
 	}
-	if trouble != a.stuck || !slices.Equal(sites, a.movesTo) {
+	if trouble != a.stall.Offered || !slices.Equal(sites, a.stall.Sites) {
 		r.withdrawOffer(a)
-		a.stuck, a.movesTo = trouble, sites
+		a.stall.Offered, a.stall.Sites = trouble, sites
 	}
 	if worth {
 		r.orphanAttempt(a)
@@ -127,40 +66,25 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 	if may, anywhere := piece.Past().MayLeaveForStores(a.phase != api.Held_PHASE_FETCHING); anywhere || !may {
 		return nil, may
 	}
-	for name, s := range r.sites {
-		barred := slices.ContainsFunc(piece.Needs.GetTags(), func(tag string) bool {
+	for _, name := range r.health.CommittedSince(a.stall.Since) {
+		if !slices.ContainsFunc(piece.Needs.GetTags(), func(tag string) bool {
 			only := api.TagSites(tag)
 			return only != nil && !slices.Contains(only, name)
-		})
-		if s.lastCommit > a.stuckSince && !barred {
+		}) {
 			sites = append(sites, name)
 		}
 	}
-	slices.Sort(sites)
 	return sites, sites != nil
 }
 
 // giveUp ends an orphan. One that was stuck is its machine's fault, so that its job keeps away from there.
 func (r *reconciler) giveUp(a *attempt) {
-	switch a.stuck {
+	switch a.stall.Offered {
 	case api.Trouble_TROUBLE_UNSPECIFIED:
 		r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
 	case api.Trouble_TROUBLE_STORES:
-		r.abort(a, api.Cause_CAUSE_NO_STORES, "its pilot "+troubleWords(a.stuck))
+		r.abort(a, api.Cause_CAUSE_NO_STORES, "its pilot "+health.Words(a.stall.Offered))
 	default:
-		r.abort(a, api.Cause_CAUSE_MACHINE, "its pilot "+troubleWords(a.stuck))
+		r.abort(a, api.Cause_CAUSE_MACHINE, "its pilot "+health.Words(a.stall.Offered))
 	}
-}
-
-// troubles has a line for each of the first pilots that get nowhere, and one for the rest.
-func (r *reconciler) troubles() (lines []string) {
-	lines = r.oversizedProblem()
-	pilots := slices.SortedFunc(maps.Keys(r.troubled), func(a, b *pilot) int { return strings.Compare(a.name, b.name) })
-	for i, p := range pilots {
-		if i == troubledShown {
-			return append(lines, fmt.Sprintf("%d more pilots have such trouble", len(pilots)-i))
-		}
-		lines = append(lines, fmt.Sprintf("pilot %s at %s %s, so it gets no work", p.name, p.site.name, troubleWords(p.request.GetTrouble())))
-	}
-	return lines
 }

@@ -3,78 +3,16 @@ package dispatch
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/platform/dial"
 )
 
 // The scheduler's unit is a piece of a job, which may be all of it. This file describes the queue's pieces in its terms.
 
 // allSteps is past the last step of any job.
 const allSteps = math.MaxUint32
-
-// Waiting implements schedule.Source.
-func (r *reconciler) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
-	v := r.view(task)
-	for n := from; v != nil && n < to; n++ {
-		if may, err := v.MayWait(n); r.check(err) && may {
-			if j, err := v.Job(n); r.check(err) {
-				units = append(units, r.waitingUnits(j, 0, allSteps)...)
-			}
-		}
-	}
-	return units
-}
-
-// offer gives the scheduler all that now waits of a job, in place of what it has.
-func (r *reconciler) offer(id schedule.JobID) {
-	delete(r.suspects, id.Task)
-	if j := r.job(id); j != nil {
-		for _, u := range r.waitingUnits(j, 0, allSteps) {
-			r.sched.Offer(u)
-		}
-	}
-}
-
-// offerChange gives the scheduler the steps up to end that a change says wait. Their job may have been read already.
-// A stopped task is opened for them: one job may be released from a held task, and one that runs goes on.
-func (r *reconciler) offerChange(c queue.Change, j *queue.Job, end uint32) {
-	if j == nil {
-		j = r.job(schedule.JobID{Task: c.Task.ID, Job: c.Job})
-	}
-	if j == nil {
-		return
-	}
-	for _, u := range r.waitingUnits(j, c.First, end) {
-		if r.tasks[c.Task.ID] == nil {
-			r.open(c.Task)
-		}
-		r.sched.Offer(u)
-	}
-}
-
-// waitingUnits is the one way from the log to the scheduler. It returns the steps from first up to end that wait in
-// the log, less those whose bindings are on their way there. If one of those is refused, the job is offered again.
-func (r *reconciler) waitingUnits(j *queue.Job, first, end uint32) (units []schedule.Job) {
-	pieces, id := j.WaitingPieces(first, end), schedule.JobID{Task: j.Task.ID, Job: j.Number}
-	if len(pieces) == 0 || r.holdForRules(j) {
-		return nil
-	}
-	if err := queue.CheckJobBytes(j.Sizes); err != nil {
-		r.fail(id, err.Error())
-		return nil
-	}
-	for _, a := range r.unlogged[id] {
-		pieces = without(pieces, a)
-	}
-	for _, p := range pieces {
-		units = append(units, r.waitingUnit(id.Task, p))
-	}
-	return units
-}
 
 // without returns what is left of some pieces beside a's steps. A merge counts as the step after the last.
 func without(pieces []*queue.Piece, a *attempt) (left []*queue.Piece) {
@@ -92,41 +30,6 @@ func without(pieces []*queue.Piece, a *attempt) (left []*queue.Piece) {
 		}
 	}
 	return left
-}
-
-// fail ends a job that can never run.
-func (r *reconciler) fail(id schedule.JobID, reason string) {
-	r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: api.Clip(reason)}}, func(bool) { r.offer(id) })
-}
-
-// waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
-func (r *reconciler) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
-	r.admitJobSites(task, p.Needs)
-	u := unit(task, p)
-	// A new leader may hear the machine that it failed on before the others.
-	if len(u.Avoid) > 0 && slices.ContainsFunc(p.Past().Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < r.began.UnixMilli() }) {
-		u.AvoidsUntil = r.lease()/4 + dial.MatchmakerSilence.Seconds()
-	}
-	if skipped := r.skipped[task]; skipped != nil {
-		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })
-	}
-	return u
-}
-
-// lacksInput fails a waiting job that reads a file which no origin can supply, unless it may go on without it.
-// Its pilot then finds the same, and reports the steps that it leaves out.
-func (r *reconciler) lacksInput(id schedule.JobID, file uint64, reason string) {
-	id.Piece = 0
-	r.sched.WithdrawJob(id.Task, id.Job)
-	if j := r.job(id); j == nil || j.MaySkip() == 0 || !j.Steps.PerInput {
-		r.fail(id, reason)
-		return
-	}
-	if r.skipped[id.Task] == nil {
-		r.skipped[id.Task] = map[uint64]bool{}
-	}
-	r.skipped[id.Task][file] = true
-	r.offer(id)
 }
 
 func unit(task uint64, p *queue.Piece) schedule.Job {

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/api/resource"
+	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/syntax/units"
@@ -59,10 +59,10 @@ func (r *reconciler) whyRunning(a *attempt) string {
 	switch {
 	case p.expired:
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
-	case r.troubled[p] && (a.stuckSince > 0 || a.phase == api.Held_PHASE_UPLOADING):
-		return fmt.Sprintf("%s %s; if that lasts, the job goes to a pilot that can finish it, at no cost in tries", where, troubleWords(p.request.GetTrouble()))
-	case r.tooLarge(a):
-		return fmt.Sprintf("it has ended on %s, but %s; unless an admin adds room within max_wait, that costs a try", where, r.tooLargeWords(a))
+	case p.health.Troubled() && (a.stall.Since > 0 || a.phase == api.Held_PHASE_UPLOADING):
+		return fmt.Sprintf("%s %s; if that lasts, the job goes to a pilot that can finish it, at no cost in tries", where, health.Words(p.request.GetTrouble()))
+	case r.health.Stores.TooLarge(a.resultBytes) != "":
+		return fmt.Sprintf("it has ended on %s, but %s; unless an admin adds room within max_wait, that costs a try", where, r.health.Stores.TooLarge(a.resultBytes))
 	case a.phase == api.Held_PHASE_UPLOADING:
 		return "it has ended on " + where + ", which is storing its output"
 	case a.usage.GetUnsaved() != "":
@@ -85,7 +85,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if w.Disk > n.Disk {
 		stored, lessDisk = "inputs and software", lessDisk+", or smaller software"
 	}
-	if r.storesFull {
+	if r.health.Stores.Full {
 		say("the stores are full, so no job starts until an admin frees space")
 	}
 	user := p.Job.Task.Info.GetUser()
@@ -94,8 +94,8 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("your jobs are held, since %s", r.rations.room.Explain(r.Queue.Storer(user).Stored))
 		return lines
 	}
-	if len(r.troubled) > 0 {
-		say("%d pilots get no work, since their disks hang or they cannot reach the stores; `tess grid` names them", len(r.troubled))
+	if r.health.Troubled() > 0 {
+		say("%d pilots get no work, since their disks hang or they cannot reach the stores; `tess grid` names them", r.health.Troubled())
 	}
 	if w.Pilots == 0 {
 		say("no pilot takes work at the moment; it starts when a site lends a machine")
@@ -119,7 +119,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 			say("%d of %d pilots %s", lack.pilots, w.Pilots, lack.what)
 		}
 	}
-	if sites := r.steadyLenders(); w.Fit == 0 && w.Reclaimable > 0 && len(sites) > 0 {
+	if sites := r.sites.steadyLenders(); w.Fit == 0 && w.Reclaimable > 0 && len(sites) > 0 {
 		say("a factory at %s offers machines that are never reclaimed; if none starts for about as long as the job would run, it takes one that may be", strings.Join(sites, ", "))
 	}
 	switch {
@@ -140,7 +140,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if line := whyData(w); line != "" {
 		say("%s", line)
 	}
-	if line := r.whyFailing(spec.Inputs); line != "" && w.Missing > 0 {
+	if line := r.caches.whyFailing(spec.Inputs); line != "" && w.Missing > 0 {
 		say("%s", line)
 	}
 	if w.Data == schedule.DataQueued && w.Missing > 0 && !streams {
@@ -150,19 +150,6 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("it should start within about %s, and sooner if your share is low", human(w.Start))
 	}
 	return lines
-}
-
-// whyFailing says why a cache could not fetch one of a job's inputs, if one has told.
-func (r *reconciler) whyFailing(inputs []schedule.Input) string {
-	for _, name := range slices.Sorted(maps.Keys(r.caches)) {
-		c := r.caches[name]
-		for _, u := range c.failing {
-			if !c.down && slices.ContainsFunc(inputs, func(in schedule.Input) bool { return in.File == u.GetFile() }) {
-				return fmt.Sprintf("the last try to fetch an input to region %s failed: %s", c.region, u.GetReason())
-			}
-		}
-	}
-	return ""
 }
 
 // whyData says how a job's inputs stand, unless they are no reason for it to wait.

@@ -1,0 +1,224 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/dial"
+)
+
+// The backlog keeps the scheduler's idea of what waits equal to the log's.
+type backlog struct {
+	*generation
+	sched   backlogScheduler
+	sites   *sites
+	opening func() // is called before a task is opened
+
+	tasks    map[uint64]*queue.Task        // those whose jobs may be bound
+	skipped  map[uint64]map[uint64]bool    // by task: files that no origin has, and that its jobs go on without
+	holding  map[uint64]bool               // tasks whose hold is on its way to the log
+	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
+
+	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach
+	suspects map[uint64]bool // tasks that the scheduler may have forgotten
+	judging  bool            // the write that will tell is on its way to the log
+}
+
+// Waiting implements schedule.Source.
+func (b *backlog) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
+	v := b.view(task)
+	for n := from; v != nil && n < to; n++ {
+		if may, err := v.MayWait(n); b.check(err) && may {
+			if j, err := v.Job(n); b.check(err) {
+				units = append(units, b.waitingUnits(j, 0, allSteps)...)
+			}
+		}
+	}
+	return units
+}
+
+// Origin implements schedule.Source.
+func (b *backlog) Origin(file uint64) string {
+	f, err := catalog.File(b.db, file)
+	if !b.check(err) || f.GetObject() != "" {
+		return ""
+	}
+	holders := f.GetOrigins()
+	if len(holders) == 0 {
+		for _, n := range b.dir.Servers(api.Role_ROLE_ORIGIN, "") {
+			holders = append(holders, n.GetName())
+		}
+	}
+	if len(holders) != 1 {
+		return ""
+	}
+	return holders[0]
+}
+
+// open has the scheduler read a task's waiting jobs afresh.
+func (b *backlog) open(t *queue.Task) {
+	b.opening()
+	b.tasks[t.ID] = t
+	b.sites.admit(t.ID, t.Needs)
+	b.sched.CloseTask(t.ID)
+	spec := b.taskSpec(t)
+	if v := b.view(t.ID); v != nil {
+		var err error
+		spec.Software, err = v.SoftwareBytes()
+		b.check(err)
+	}
+	b.sched.OpenTask(spec)
+	b.recallRuns(t.ID)
+}
+
+// recallRuns tells the scheduler how long a task's jobs have taken so far.
+func (b *backlog) recallRuns(task uint64) {
+	if p, err := queue.ReadProgress(b.db, task); b.check(err) {
+		b.sched.RecallRuns(task, int(p.GetCommitted()), p.GetCommittedWallS())
+	}
+}
+
+// close is for a task that has stopped or ended.
+func (b *backlog) close(task uint64) {
+	delete(b.tasks, task)
+	delete(b.skipped, task)
+	delete(b.holding, task)
+	b.sites.dismiss(task)
+	b.sched.CloseTask(task)
+}
+
+// offer gives the scheduler all that now waits of a job, in place of what it has.
+func (b *backlog) offer(id schedule.JobID) {
+	delete(b.suspects, id.Task)
+	if j := b.job(id); j != nil {
+		for _, u := range b.waitingUnits(j, 0, allSteps) {
+			b.sched.Offer(u)
+		}
+	}
+}
+
+// offerChange gives the scheduler the steps up to end that a change says wait. Their job may have been read already.
+// A stopped task is opened for them: one job may be released from a held task, and one that runs goes on.
+func (b *backlog) offerChange(c queue.Change, j *queue.Job, end uint32) {
+	if j == nil {
+		j = b.job(schedule.JobID{Task: c.Task.ID, Job: c.Job})
+	}
+	if j == nil {
+		return
+	}
+	for _, u := range b.waitingUnits(j, c.First, end) {
+		if b.tasks[c.Task.ID] == nil {
+			b.open(c.Task)
+		}
+		b.sched.Offer(u)
+	}
+}
+
+// waitingUnits is the one way from the log to the scheduler. It returns the steps from first up to end that wait in
+// the log, less those whose bindings are on their way there. If one of those is refused, the job is offered again.
+func (b *backlog) waitingUnits(j *queue.Job, first, end uint32) (units []schedule.Job) {
+	pieces, id := j.WaitingPieces(first, end), schedule.JobID{Task: j.Task.ID, Job: j.Number}
+	if len(pieces) == 0 || b.holdForRules(j) {
+		return nil
+	}
+	if err := queue.CheckJobBytes(j.Sizes); err != nil {
+		b.fail(id, err.Error())
+		return nil
+	}
+	for _, a := range b.unlogged[id] {
+		pieces = without(pieces, a)
+	}
+	for _, p := range pieces {
+		units = append(units, b.waitingUnit(id.Task, p))
+	}
+	return units
+}
+
+// proposed notes that a's binding is on its way to the log.
+func (b *backlog) proposed(a *attempt) {
+	b.unlogged[a.wholeJob()] = append(b.unlogged[a.wholeJob()], a)
+}
+
+// answered notes that the log has taken or refused a's binding.
+func (b *backlog) answered(a *attempt) {
+	id := a.wholeJob()
+	b.unlogged[id] = slices.DeleteFunc(b.unlogged[id], func(other *attempt) bool { return other == a })
+	if len(b.unlogged[id]) == 0 {
+		delete(b.unlogged, id)
+	}
+}
+
+// fail ends a job that can never run.
+func (b *backlog) fail(id schedule.JobID, reason string) {
+	b.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: api.Clip(reason)}}, func(bool) { b.offer(id) })
+}
+
+// waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
+func (b *backlog) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
+	b.admitJobSites(task, p.Needs)
+	u := unit(task, p)
+	// A new leader may hear the machine that it failed on before the others.
+	if len(u.Avoid) > 0 && slices.ContainsFunc(p.Past().Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < b.began.UnixMilli() }) {
+		u.AvoidsUntil = b.lease()/4 + dial.MatchmakerSilence.Seconds()
+	}
+	if skipped := b.skipped[task]; skipped != nil {
+		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })
+	}
+	return u
+}
+
+// admitJobSites is for a job that the scheduler is reading, which may name sites of its own.
+// It leaves the work to the next turn, since the scheduler cannot hear of pilots meanwhile.
+func (b *backlog) admitJobSites(task uint64, needs *api.Needs) {
+	for _, tag := range needs.GetTags() {
+		if slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !b.sites.get(name).tags[tag][task] }) {
+			b.post(func() {
+				if b.tasks[task] != nil {
+					b.sites.admit(task, needs)
+				}
+			})
+			return
+		}
+	}
+}
+
+// lacksInput fails a waiting job that reads a file which no origin can supply, unless it may go on without it.
+// Its pilot then finds the same, and reports the steps that it leaves out.
+func (b *backlog) lacksInput(id schedule.JobID, file uint64, reason string) {
+	id.Piece = 0
+	b.sched.WithdrawJob(id.Task, id.Job)
+	if j := b.job(id); j == nil || j.MaySkip() == 0 || !j.Steps.PerInput {
+		b.fail(id, reason)
+		return
+	}
+	if b.skipped[id.Task] == nil {
+		b.skipped[id.Task] = map[uint64]bool{}
+	}
+	b.skipped[id.Task][file] = true
+	b.offer(id)
+}
+
+// holdForRules reports whether a job must not be offered, because an earlier release may have meant another command by it.
+// It then has the job's task held, or held again if the job was released by itself. If that fails the dispatcher starts again, and finds the job again.
+func (b *backlog) holdForRules(j *queue.Job) bool {
+	if !j.RulesMatter() {
+		return false
+	}
+	task := j.Task.ID
+	if b.holding[task] {
+		return true
+	}
+	if cmd, err := queue.Encode(queue.HoldForRules(task)); b.check(err) {
+		b.holding[task] = true
+		held := b.Log.Submit(b.ctx, queue.Tag, cmd)
+		go func() {
+			if _, err := held.Wait(b.ctx); err != nil {
+				b.post(func() { b.check(err) })
+			}
+		}()
+	}
+	return true
+}
