@@ -174,6 +174,7 @@ const (
 	Cause_CAUSE_RECLAIMED         Cause = 16
 	Cause_CAUSE_INPUT_UNAVAILABLE Cause = 17
 	Cause_CAUSE_LOST              Cause = 18
+	Cause_CAUSE_REPEATED          Cause = 19 // SYSTEM_FAULT: its program failed again where it had before, having gone back there while the other machines were busy
 )
 
 // Enum value maps for Cause.
@@ -198,6 +199,7 @@ var (
 		16: "CAUSE_RECLAIMED",
 		17: "CAUSE_INPUT_UNAVAILABLE",
 		18: "CAUSE_LOST",
+		19: "CAUSE_REPEATED",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -219,6 +221,7 @@ var (
 		"CAUSE_RECLAIMED":         16,
 		"CAUSE_INPUT_UNAVAILABLE": 17,
 		"CAUSE_LOST":              18,
+		"CAUSE_REPEATED":          19,
 	}
 )
 
@@ -356,7 +359,7 @@ type Machine struct {
 	Total         *Resources             `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"` // the leader subtracts what it has bound here
 	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	Reclaimable   bool                   `protobuf:"varint,4,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
-	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // from a pilot of release 0.4 with no isolation: serves only the user of its first job
+	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // it serves only one user: SyncRequest.user, or else that of its first job
 	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                 // it runs pieces of jobs
 	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                // the pilot's, as `tess version` prints it
 	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`         // its jobs share the pilot's view of the machine
@@ -694,16 +697,15 @@ type Usage struct {
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
-	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                        // run time covered by its newest save, earlier attempts included
-	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`               // of the state in its newest save
-	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                     // why it computes without its saves being kept, while it does
-	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"`            // of the newest save of its own that it has stored
-	NewSaveFormat   bool                   `protobuf:"varint,13,opt,name=new_save_format,json=newSaveFormat,proto3" json:"new_save_format,omitempty"` // only a pilot with SafeguardsTag can read one of its saves
-	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`                  // of the job: the first that it has not finished, earlier attempts' saves included
-	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                     // if set, it has given up this step and all later ones, and will not merge
-	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`               // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
-	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"`    // with unsaved: no cache or store would ever take a save of its size
-	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`            // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
+	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                     // run time covered by its newest save, earlier attempts included
+	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`            // of the state in its newest save
+	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                  // why it computes without its saves being kept, while it does
+	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"`         // of the newest save of its own that it has stored
+	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`               // of the job: the first that it has not finished, earlier attempts' saves included
+	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                  // if set, it has given up this step and all later ones, and will not merge
+	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`            // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
+	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"` // with unsaved: no cache or store would ever take a save of its size
+	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`         // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -815,13 +817,6 @@ func (x *Usage) GetSaveSerial() uint64 {
 	return 0
 }
 
-func (x *Usage) GetNewSaveFormat() bool {
-	if x != nil {
-		return x.NewSaveFormat
-	}
-	return false
-}
-
 func (x *Usage) GetNextStep() uint32 {
 	if x != nil {
 		return x.NextStep
@@ -866,7 +861,7 @@ type Report struct {
 	ExitCode      int32                  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
-	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // what the pilot knows of an OUTCOME_SYSTEM_FAULT
+	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // as cause, for release 0.6
 	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
 	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
 	Skipped       []*Skipped             `protobuf:"bytes,31,rep,name=skipped,proto3" json:"skipped,omitempty"`                              // with OUTCOME_SUCCEEDED: all that the job's output leaves out; with OUTCOME_PIECE_DONE: the piece's
@@ -2519,7 +2514,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\x93\x04\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xf1\x03\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2535,15 +2530,14 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\x03R\tsaveBytes\x12\x18\n" +
 	"\aunsaved\x18\v \x01(\tR\aunsaved\x12\x1f\n" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
-	"saveSerial\x12&\n" +
-	"\x0fnew_save_format\x18\r \x01(\bR\rnewSaveFormat\x12\x1b\n" +
+	"saveSerial\x12\x1b\n" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
 	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
 	"\n" +
 	"failed_end\x18\x16 \x01(\rR\tfailedEnd\x12$\n" +
 	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLarge\x12\x1f\n" +
 	"\vresumed_log\x18< \x01(\bR\n" +
-	"resumedLogJ\x04\b\a\x10\b\"\x96\x03\n" +
+	"resumedLogJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\x96\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -2706,7 +2700,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
 	"\x12\x16\n" +
-	"\x12OUTCOME_PIECE_DONE\x10\v*\x9f\x03\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v*\xb3\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_MACHINE\x10\x01\x12\x15\n" +
@@ -2729,7 +2723,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x0fCAUSE_RECLAIMED\x10\x10\x12\x1b\n" +
 	"\x17CAUSE_INPUT_UNAVAILABLE\x10\x11\x12\x0e\n" +
 	"\n" +
-	"CAUSE_LOST\x10\x12*H\n" +
+	"CAUSE_LOST\x10\x12\x12\x12\n" +
+	"\x0eCAUSE_REPEATED\x10\x13*H\n" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +

@@ -14,6 +14,9 @@ func checkGrid(cmd *cobra.Command, c *client.Client, deep bool) (*api.GridState,
 	req := &api.GridRequest{Check: true, Deep: deep, Ticket: rand.Text()}
 	for told := false; ; told = true {
 		grid, err := c.Overview.Grid(cmd.Context(), req)
+		if err == nil && !grid.GetVerifies() { // it would pass stores that have yet to restore their copies
+			return nil, api.TooOld("the grid")
+		}
 		if err != nil || !grid.GetReading() {
 			return grid, err
 		}

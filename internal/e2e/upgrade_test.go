@@ -245,6 +245,7 @@ func testOldPeers(t *testing.T, old string) {
 	const cause = "of a release before 0.6.0"
 	g, program := foundLegacy(t, old), gridtest.Build(t)
 	refuses(t, g.Using(program), "the grid is "+cause, "submit", "--", "true")
+	refuses(t, g.Using(program), "the grid is "+cause, "grid", "--check")
 	for _, p := range g.Processes() {
 		g.Kill(p.Name)
 	}

@@ -160,6 +160,9 @@ func (b *backlog) fail(id schedule.JobID, reason string) {
 func (b *backlog) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	b.admitJobSites(task, p.Needs)
 	u := unit(task, p)
+	if len(u.Avoid) > 0 && b.Known(queue.Nights) {
+		u.ReturnLeases = p.Past().ReturnLeases()
+	}
 	// A new leader may hear the machine that it failed on before the others.
 	if len(u.Avoid) > 0 && slices.ContainsFunc(p.Past().Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < b.began.UnixMilli() }) {
 		u.AvoidsUntil = b.lease()/4 + dial.MatchmakerSilence.Seconds()

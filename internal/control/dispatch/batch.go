@@ -87,7 +87,7 @@ func (r *reconciler) propose(b schedule.Binding) {
 	a := r.track(b.ID, r.backlog.tasks[b.ID.Task], p)
 	r.backlog.proposed(a)
 	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: api.Clip(p.request.GetMachine().GetHost())}
-	a.steps = b.Steps
+	a.steps, a.returned = b.Steps, b.Returns
 	if b.End-b.ID.Piece < b.Steps {
 		a.end, bound.EndStep, bound.Steps = b.End, b.End, b.Steps
 	}

@@ -23,6 +23,7 @@ type attempt struct {
 	logged     bool
 	ending     bool      // its end is on its way to the log
 	cause      api.Cause // of that end
+	returned   bool      // its job may have gone back to where it failed, because better machines were busy
 	displaced  bool      // it is to save and leave
 	seen       bool      // its pilot has listed it
 	listed     bool      // in the pilot's newest request
@@ -77,6 +78,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		at := run.GetAttempt()
 		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
+		a.returned = true // only that leader knew
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.pins.inherited[p.region] = append(r.pins.inherited[p.region], id)
 	} else {

@@ -21,6 +21,7 @@ type Past struct {
 
 	HardTime bool // running out of time fails it
 	MaySkip  bool // it has several steps, of which some may be left out
+	Returned bool // the attempt that is judged may have gone back to where it had failed, by ReturnLeases
 }
 
 // Recast returns a copy of a report with another cause.
@@ -33,7 +34,7 @@ func Recast(r *api.Report, c api.Cause, reason string) *api.Report {
 // Doubtful reports whether Judge may change a report, so that the past need not be read for any other.
 func Doubtful(r *api.Report) bool {
 	c := CauseOf(r)
-	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME
+	return c == api.Cause_CAUSE_UNEXPLAINED || c == api.Cause_CAUSE_OUT_OF_TIME || c == api.Cause_CAUSE_PROGRAM
 }
 
 // Judge returns the report to log for a live attempt: its pilot's, unless the past puts the blame elsewhere.
@@ -43,12 +44,18 @@ func (p *Past) Judge(r *api.Report) *api.Report {
 		r = Recast(r, api.Cause_CAUSE_SPARED, fmt.Sprintf("%.200s%s", r.GetReason(), spared06))
 		r.Usage = cmp.Or(r.GetUsage(), &api.Usage{})
 		r.Usage.FailedEnd = r.GetUsage().GetNextStep() + 1
+	case c == api.Cause_CAUSE_PROGRAM && p.Returned && p.ReturnLeases() > 0 && p.failedAtSite(p.attempt(r.GetId())):
+		return Recast(r, api.Cause_CAUSE_REPEATED, fmt.Sprintf("%.900s; it had failed at that site before, so it keeps its try for another machine", r.GetReason()))
 	case c == api.Cause_CAUSE_UNEXPLAINED && r.GetUsage().GetSavedS() <= p.SavedS:
 		if faults := p.faultsSinceSave(); faults >= rules[c].times {
 			return Recast(r, api.Cause_CAUSE_PROGRAM, fmt.Sprintf("%s (%d earlier attempts got no further)", r.GetReason(), faults))
 		}
 	}
 	return r
+}
+
+func (p *Past) failedAtSite(here *api.Attempt) bool {
+	return slices.ContainsFunc(p.Avoided(), func(a *api.Attempt) bool { return a.GetSite() == here.GetSite() })
 }
 
 func (p *Past) faultsSinceSave() (faults int) {

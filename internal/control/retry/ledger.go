@@ -11,7 +11,7 @@ import (
 // The zero value is ready, and a copy goes its own way.
 type Ledger struct {
 	Counts
-	HardTime, MaySkip bool
+	HardTime, MaySkip, Returned bool // as in Past
 
 	attempts []*api.Attempt
 	savedS   float64
@@ -31,7 +31,7 @@ func (l *Ledger) Past(live *api.Attempt) *Past {
 		live.Id = &api.AttemptID{Attempt: uint32(len(all) + 1)}
 		all = append(slices.Clip(all), live)
 	}
-	return &Past{Own: all, Job: all, Tries: l.Tries, SavedS: l.savedS, HardTime: l.HardTime, MaySkip: l.MaySkip}
+	return &Past{Own: all, Job: all, Tries: l.Tries, SavedS: l.savedS, HardTime: l.HardTime, MaySkip: l.MaySkip, Returned: l.Returned}
 }
 
 // End judges and charges an attempt that has ended unfinished, as the leader and the queue do. It keeps a, which names the pilot.

@@ -80,6 +80,20 @@ func (p *Past) FinalOnReach(attempt uint32) bool {
 	return times >= rules[api.Cause_CAUSE_OUT_OF_REACH].times
 }
 
+// ReturnLeases is how long the job waits for a machine that it has not failed on before it may go back to one that it has, or 0
+// if it may not. It may only where the worst that can follow is another failure of its program, which then costs no try.
+func (p *Past) ReturnLeases() float32 {
+	avoided, repeats := p.Avoided(), p.count(api.Cause_CAUSE_REPEATED)
+	risky := func(a *api.Attempt) bool { // as a machine is that is faulty, is cut off, or may hang its jobs
+		return BlameOf(a) >= IfShared || passedOn(a) || CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME
+	}
+	if len(avoided) == 0 || repeats >= rules[api.Cause_CAUSE_REPEATED].times || slices.ContainsFunc(avoided, risky) ||
+		p.MaySkip && p.Tries >= Tries-1 { // that machine would leave steps out
+		return 0
+	}
+	return float32(int(1)<<repeats) / 4
+}
+
 // AwaitsStores reports whether the next attempt starts only once a store answers it.
 func (p *Past) AwaitsStores() bool { return p.count(api.Cause_CAUSE_NO_STORES) > 0 }
 

@@ -20,6 +20,7 @@ func (p *Past) Steer(u *spec.Job) {
 	for _, a := range p.Avoided() {
 		at, late := Place(a.GetSite(), a.GetHost(), a.GetPilot()), CauseOf(a) == api.Cause_CAUSE_OUT_OF_TIME
 		switch place := ruleOf(a).place; {
+		case CauseOf(a) == api.Cause_CAUSE_REPEATED && slices.Contains(u.Avoid[u.Outgrew:], at): // which says no more of its site
 		case place == missed && !final: // or one more miss would give its progress up
 			misses = append(misses, at)
 		case place == outgrown && (!late || !raised): // one that takes longer than a raised limit may hang its jobs

@@ -13,7 +13,7 @@ import (
 )
 
 // TestStories runs testdata/*.txt. After `go test -rewrite`, read the diff. Each story is one job, and each of its lines either an
-// ending, as in `machine at=HOST[/PILOT] step=N failed-to=N saved=S times=N`, or a question about the next attempt, `next at=HOST`.
+// ending, as in `machine at=HOST[/PILOT] step=N failed-to=N saved=S times=N returned`, or a question about the next attempt, `next at=HOST`.
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
@@ -50,6 +50,7 @@ func tell(t *testing.T, l *Ledger, d *datadriven.TestData) string {
 		t.Fatalf("%s is no cause", d.Cmd)
 	}
 	var v Verdict
+	l.Returned = d.HasArg("returned")
 	for range times {
 		u := &api.Usage{NextStep: uint32(step), FailedEnd: uint32(failedTo), SavedS: float64(saved), SaveTooLarge: cause == api.Cause_CAUSE_SAVE_TOO_LARGE}
 		if saved > 0 {
@@ -84,6 +85,7 @@ func next(l *Ledger, here *api.Attempt) string {
 	list("failed at", u.Avoid[u.Outgrew:len(u.Avoid)-u.Missed])
 	list("missed at", u.Avoid[len(u.Avoid)-u.Missed:])
 	say(l.MemoryRaises+l.TimeRaises+l.DiskRaises > 0, "memory x%d, time x%d, disk x%d", 1<<l.MemoryRaises, 1<<l.TimeRaises, 1<<l.DiskRaises)
+	say(p.ReturnLeases() > 0, "may return after %v leases", p.ReturnLeases())
 	say(u.Starved, "waits for all its inputs")
 	say(p.YieldAfter(60, 0) != 600, "yields after %.0f s", p.YieldAfter(60, 0))
 	say(p.FinalOnReach(here.GetId().GetAttempt()), "takes what it cannot reach for lost")

@@ -35,3 +35,32 @@ func TestAJobGoesBackSoonToWhereItOnlyMissedItsData(t *testing.T) {
 		})
 	}
 }
+
+func TestAJobThatMayReturnDoesNotWaitLongBesideAnIdleMachine(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		busy := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), busy})
+		idle := g.join(Machine{Resources: Resources{Cores: 2}, Region: "b"})
+		failed := []Place{g.state.Pilots[idle].Machine.Place}
+		patient, eager := g.submit(Task{User: "u"}, Job{Avoid: failed}), g.submit(Task{User: "u"}, Job{Avoid: failed, ReturnLeases: 0.5})
+		g.expect()
+		g.Advance(g.state.Now + lease)
+		g.Plan()
+		if bound, _ := g.Match(); len(bound) != 1 || bound[0].ID.Task != eager || bound[0].Pilot != idle || !bound[0].Returns {
+			t.Errorf("it binds %+v", bound)
+		}
+		if w := g.Explain(Job{ID: AttemptID{JobID: JobID{Task: patient}}, End: 1}); w.FitFree != 1 || w.Avoided != 1 {
+			t.Errorf("the other is told %+v", w)
+		}
+	})
+}
+
+func TestAJobThatHasNoBetterMachineDoesNotCountAsReturning(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		only := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+		g.submit(Task{User: "u"}, Job{Avoid: []Place{g.state.Pilots[only].Machine.Place}, ReturnLeases: 0.5})
+		if bound, _ := g.Match(); len(bound) != 1 || bound[0].Returns {
+			t.Errorf("it binds %+v", bound)
+		}
+	})
+}

@@ -22,6 +22,7 @@ type Wait struct {
 
 	Fit      int  // pilots that could run it
 	FitFree  int  // of those, the ones that have room now
+	Avoided  int  // and of those, the ones that it keeps away from, since it has failed there
 	Capped   bool // its user runs as many jobs as a user may
 	Draining bool // a pilot is making room for it
 	Ahead    int  // users with work whose share comes before its user's
@@ -86,6 +87,9 @@ func (s *Scheduler) Explain(spec Job) Wait {
 			fitsIn[p.Shape.Region.Index] = true
 			if p.Free.Cores > 0 && n.Within(p.Free.Resources) {
 				w.FitFree++
+				if j != nil && s.state.Avoids(j, p) {
+					w.Avoided++
+				}
 			}
 		}
 	}

@@ -14,6 +14,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	if l := j.Spots[r.Index].Lane; l != nil && p.Reserved != j { // after a reservation, the next in the lane need not wait for its own
 		l.Starved = 0
 	}
+	returns := g.Returns(j, p)
 	if first, end := s.matcher.Cut(j, p); first != j.ID.Piece || end != j.End {
 		j = s.split(j, first, end, r)
 	}
@@ -21,7 +22,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	s.stager.Started(j, r)
 	s.drop(j)
 	s.start(j, p, g.Now)
-	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources, Preempts: p.Leaving})
+	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources, Preempts: p.Leaving, Returns: returns})
 	p.Leaving = nil
 }
 

@@ -156,7 +156,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Need:  state.Size{Resources: spec.Needs.Max(f.Class.Slot), MachineDisk: t.MachineDisk(spec.Needs.Disk), Time: spec.Needs.Time},
 		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room},
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
-		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed,
+		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
 	if !g.Config.Pieces || !g.Planned() {
 		j.CutFrom = j.End

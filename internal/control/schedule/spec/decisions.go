@@ -9,6 +9,8 @@ type Binding struct {
 	Steps uint32 // of the whole job
 	Pilot uint64
 	Resources
+	// Returns says that the job has failed there, and goes back only because a better machine is busy.
+	Returns bool
 	// Preempts are attempts on the pilot that must be asked to save and leave. Their slots count as free already.
 	Preempts []AttemptID
 }

@@ -54,6 +54,8 @@ type Job struct {
 	Missed int
 	// AvoidsUntil is when it may go back to those places if no other is known.
 	AvoidsUntil float64
+	// ReturnLeases, if set, is how long it waits for another machine before it may go back to them.
+	ReturnLeases float32
 	// Lost is how long each of its interrupted attempts computed, if it cannot save.
 	Lost []float64
 	// Starved says that an earlier attempt gave up waiting for an input, so the job waits until all are there.

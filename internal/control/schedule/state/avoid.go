@@ -87,7 +87,15 @@ func (s *Grid) Forgive(j *Job) {
 
 // Newest returns the most novelty that a waiting job can find in r, or in any region if r is nil.
 func (s *Grid) Newest(j *Job, r *Region) Novelty {
+	if j.ReturnLeases > 0 && s.Now-j.Entered > float64(j.ReturnLeases)*s.Config.Lease {
+		return SamePilot
+	}
 	return max(s.newest(j, r, j.Need.Life), SamePilot)
+}
+
+// Returns reports whether a waiting job would keep away from p, had it not waited for its ReturnLeases.
+func (s *Grid) Returns(j *Job, p *Pilot) bool {
+	return j.ReturnLeases > 0 && j.novelty(p.Machine.Place) < s.newest(j, nil, j.Need.Life)
 }
 
 // SteadyOnesFailed reports whether keeping j to steady machines would send it back to where it failed, when it could go elsewhere.

@@ -56,18 +56,19 @@ type Job struct {
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
 	AtLeast  float32      // the longest of those runs
 
-	Saves       bool
-	Guessed     bool  // need.time is what it is expected to take, and not its user's limit
-	Express     bool  // it is of a small task, and within its user's allowance
-	Earlier     int32 // attempts, and
-	Preempted   int32 // those of them that were stopped on purpose
-	Starved     bool
-	Avoid       []spec.Place
-	Outgrew     int
-	Missed      int
-	AvoidsUntil float64
-	Resume      *Region // where its checkpoint or its parts are
-	Homing      bool    // only that region may take it yet
+	Saves        bool
+	Guessed      bool  // need.time is what it is expected to take, and not its user's limit
+	Express      bool  // it is of a small task, and within its user's allowance
+	Earlier      int32 // attempts, and
+	Preempted    int32 // those of them that were stopped on purpose
+	Starved      bool
+	Avoid        []spec.Place
+	Outgrew      int
+	Missed       int
+	AvoidsUntil  float64
+	ReturnLeases float32
+	Resume       *Region // where its checkpoint or its parts are
+	Homing       bool    // only that region may take it yet
 
 	Waiting          bool
 	Cautious         float64 // since when it has been ready for a machine that is never reclaimed

@@ -130,7 +130,7 @@ func (j *Job) Piece(first, end uint32) spec.Job {
 		ID: j.ID, Estimate: j.Features.Estimate, Saves: j.Saves, Avoid: j.Avoid, Outgrew: j.Outgrew, Missed: j.Missed, AvoidsUntil: j.AvoidsUntil,
 		Needs: spec.Needs{Resources: j.Need.WithDisk(j.Need.Disk - j.Room), Tags: j.Class.Tags},
 		End:   end, Steps: j.All, Next: max(first, j.Next), CutFrom: max(first+1, j.CutFrom), Share: float64(j.Share) * part,
-		Interrupted: int(j.Earlier), Preempted: int(j.Preempted), Starved: j.Starved,
+		Interrupted: int(j.Earlier), Preempted: int(j.Preempted), Starved: j.Starved, ReturnLeases: j.ReturnLeases,
 	}
 	unit.ID.Piece = first
 	if first == j.ID.Piece && j.Resume != nil {

@@ -1,0 +1,33 @@
+# Which old releases may run beside this one
+
+**Problem.** Release 0.6 could be mixed live with 0.4 and 0.5. That took eight gates in the log, asked in about 40 places, and fallbacks in the client, the check, stores,
+origins and caches. Each feature had two behaviours, of which tests ran one. Two open bugs existed only in such mixed grids. tess has never run in production, so nobody needed it.
+
+**Decision.** A live upgrade starts from 0.6.0. A grid of 0.4 or 0.5 is stopped, and opened whole. One gate is left, `queue.Nights`.
+
+## How an old peer is refused
+
+Old releases do not say which they are, except servers from 0.5 on. So each is known by something that 0.6 always sends.
+
+| Old peer | Known by | What happens |
+|---|---|---|
+| A server | `Join` and `Watch` lack the history header | It exits with the cause. An old origin exits silently: it dropped that error, as this build's did until the test showed it. |
+| A matchmaker | It need not be known | Every queue command now has format 3, at which it stops, and it refuses the records. |
+| A pilot that starts | `Enter` does not ask for all caches | It exits with the cause. |
+| A pilot that is running | It lacks the tag of 0.6 | It gets no work and is dismissed, and its site shows why. |
+| A command that submits or merges | A binary request with no `Tess-Call` header | It is refused with the cause. |
+| A command that only reads or controls | Nothing tells it from a 0.6 one | It works as before. |
+| A grid, to this client | It does not know `Recall` | The client asks once before its first change, which costs one round trip. `grid --check` refuses it too: the first version did not, and passed an old grid that had yet to restore its copies. |
+
+A server or pilot of this build does not refuse an old leader. Where it needs a call that the leader lacks, that call fails with an error.
+
+## Options that lost
+
+- **Drop old members' Raft messages.** Each carries a flag that tells. It would have changed the part that is least safe to change. Raising every command's format does the same in one line,
+  and deleted the two functions that worked out which commands an old member would misread.
+- **Lead only once every member has reported 0.6.** A stopped grid with one dead member could then never be opened.
+- **Ask on every connection whether the grid is new enough.** That is a round trip more for each `status`, and for each of 250,000 pilots.
+- **Delete the hold on old scripts** (`queue/rules.go`, `dispatch/rules.go`, `cmdline/plain.go`). The plan counted it as code for mixed grids, and that was a wrong guess. It guards stored tasks:
+  without it `job=mine; echo ${job}`, queued under 0.4, would silently run another command. It can go only if old grids must finish their tasks first. So new scripts with braces still get a tag.
+
+`e2e.TestUpgradeFromRelease06` upgrades a server at a time under load. `TestUpgradeFromRelease04` and `05` open a crashed grid with queued, held and half-done tasks, and start each old role against it.
