@@ -67,7 +67,7 @@ func (m *memory) address(at, size uint64) string {
 }
 
 // mostSent is more than a datagram can hold. A stream's sender learns how much was sent.
-const mostSent = 1 << 20
+const mostSent = 256 << 10
 
 func readRequest(n *notification) (fd int, r request, err error) {
 	const socketcall = 102

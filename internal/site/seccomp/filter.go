@@ -31,6 +31,9 @@ func Is(arg, value uint32) Test { return Test{arg, unix.BPF_JEQ, value, false} }
 // Has passes an argument that has any of the bits.
 func Has(arg, bits uint32) Test { return Test{arg, unix.BPF_JSET, bits, false} }
 
+// AtLeast passes an argument that is not below the value.
+func AtLeast(arg, value uint32) Test { return Test{arg, unix.BPF_JGE, value, false} }
+
 // Not passes what t does not.
 func Not(t Test) Test {
 	t.negate = !t.negate
@@ -118,13 +121,21 @@ func search(sorted []int, byNumber map[int]code) (found code) {
 	const few = 4
 	allow := answer(unix.SECCOMP_RET_ALLOW)
 	if half := len(sorted) / 2; len(sorted) > few {
-		upper := Test{jump: unix.BPF_JGE, value: uint32(sorted[half])}
+		upper := AtLeast(0, uint32(sorted[half]))
 		return append(only(upper, search(sorted[half:], byNumber)...), search(sorted[:half], byNumber)...)
 	}
 	for _, n := range sorted {
-		found = append(found, only(Is(0, uint32(n)), append(byNumber[n], allow)...)...)
+		found = append(found, only(Is(0, uint32(n)), closed(byNumber[n])...)...)
 	}
 	return append(found, allow)
+}
+
+// closed makes sure that the rules of one call end with an answer. Most are only that.
+func closed(rules code) code {
+	if len(rules) == 1 {
+		return rules
+	}
+	return append(rules, answer(unix.SECCOMP_RET_ALLOW))
 }
 
 // Flags go with every filter. Without them, kernels before 5.16 would slow filtered programs down, by turning off speculation.

@@ -82,13 +82,10 @@ func (t *tracer) processOf(id int) *process {
 
 func signalCalls() []call {
 	sends := func(names string, signalArg uint32, target func(*thread) int) call {
-		when := []seccomp.Test{seccomp.Not(seccomp.Is(signalArg, 0))}
-		for _, signal := range harmless() {
-			when = append(when, seccomp.Not(seccomp.Is(signalArg, uint32(signal))))
-		}
 		return call{
 			names: strings.Fields(names),
-			when:  when,
+			// Go's programs send SIGURG all the time, and gdb's child stops itself once it has been lent.
+			when: []seccomp.Test{seccomp.Not(seccomp.Is(signalArg, uint32(unix.SIGURG))), seccomp.Not(seccomp.Is(signalArg, uint32(unix.SIGSTOP)))},
 			enter: func(t *tracer, th *thread) bool {
 				return t.sends(th, target(th), syscall.Signal(th.int(int(signalArg))))
 			},
@@ -118,6 +115,9 @@ func signalCalls() []call {
 
 // sends notes who will get a signal of the program's own, and reports whether that is a group. target is as for kill.
 func (t *tracer) sends(th *thread, target int, signal syscall.Signal) bool {
+	if signal == 0 {
+		return false
+	}
 	nested := t.processOf(th.id).nested // its ids mean nothing here
 	if target > 0 && !nested {
 		t.processOf(target).expected |= bit(signal)
@@ -190,12 +190,10 @@ func (i *siginfo) arrival() arrival {
 	return arrival{syscall.Signal(i.signal), i.code, int(int32(i.detail))}
 }
 
-// harmless lists the signals that only suspend a program, or are ignored unless they are asked for.
-func harmless() []syscall.Signal {
-	return []syscall.Signal{unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGTTIN, unix.SIGTTOU, unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH}
+// isHarmless reports whether a signal only suspends a program, or is ignored unless it is asked for.
+func isHarmless(signal syscall.Signal) bool {
+	return slices.Contains([]syscall.Signal{unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGTTIN, unix.SIGTTOU, unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH}, signal)
 }
-
-func isHarmless(signal syscall.Signal) bool { return slices.Contains(harmless(), signal) }
 
 // isForeign reports whether a signal is neither the program's own nor the caller's. The kernel gives 0 for a sender outside the receiver's namespace.
 func (t *tracer) isForeign(p *process, a arrival) bool {

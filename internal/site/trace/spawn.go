@@ -1,8 +1,6 @@
 package trace
 
 import (
-	"runtime"
-	"sync"
 	"syscall"
 	"unsafe"
 
@@ -11,8 +9,8 @@ import (
 	"example.org/tess/internal/site/seccomp"
 )
 
-// Go's own ForkExec cannot hold a child back until it is traced, nor give it a filter. So the child is a plain copy of
-// this process that runs no more of Go than a loop over a list of system calls.
+// Go's own ForkExec cannot hold a child back until it is traced, nor give it a filter, and a plain fork of this process would take
+// longer than a small program does. So the child shares its memory, and runs nothing but a loop over a list of system calls.
 
 // A step is one call of the child's.
 type step struct {
@@ -24,8 +22,9 @@ type step struct {
 
 // A script is all that the child does.
 type script struct {
-	steps []step
-	held  []any // what the steps point to
+	steps  []step
+	held   []any // what the steps point to
+	failed mishap
 }
 
 func (s *script) add(call uintptr, args ...uintptr) *step {
@@ -41,19 +40,11 @@ func address[T any](s *script, p *T) uintptr {
 	return uintptr(unsafe.Pointer(p))
 }
 
-// mishap is how the child tells of a step that has failed. It lies in memory that both share.
+// mishap is how the child tells of a step that has failed.
 type mishap struct {
-	step  int
-	errno syscall.Errno
+	errno   syscall.Errno
+	tracing bool
 }
-
-var sharedMishap = sync.OnceValues(func() (*mishap, error) { //nolint:gochecknoglobals // a process runs one program at a time
-	page, err := unix.Mmap(-1, 0, int(unsafe.Sizeof(mishap{})), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_ANONYMOUS)
-	if err != nil {
-		return nil, err
-	}
-	return (*mishap)(unsafe.Pointer(&page[0])), nil
-})
 
 const (
 	signalSetSize = 8
@@ -105,41 +96,23 @@ func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, err
 	return s, nil
 }
 
-// spawn starts a child that follows the script. The caller must be locked to its thread.
-func (s *script) spawn(failed *mishap) (int, error) {
-	*failed = mishap{}
+// spawn starts a child that follows the script, which must be kept until that has called exec or ended. The caller must be locked to its thread.
+func (s *script) spawn() (int, error) {
 	var all, before unix.Sigset_t
 	all.Val[0] = ^uint64(0)
 	// No handler of Go's must run in the child.
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err != nil {
 		return 0, err
 	}
-	pid, errno := fork(s.steps, failed)
+	pid := clone(&s.steps[0], &s.steps[len(s.steps)-1], &s.failed)
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // it has just worked
-	runtime.KeepAlive(s)
-	if errno != 0 {
-		return 0, errno
+	if pid < 0 {
+		return 0, syscall.Errno(-pid)
 	}
-	return int(pid), nil
+	return pid, nil
 }
 
-// fork returns only in the parent. The child has one thread, so it must not allocate, grow its stack or yield.
-//
-//go:nosplit
-//go:norace
-//go:noinline
-func fork(steps []step, failed *mishap) (uintptr, syscall.Errno) {
-	if pid, _, errno := syscall.RawSyscall6(unix.SYS_CLONE, uintptr(unix.SIGCHLD), 0, 0, 0, 0, 0); pid != 0 || errno != 0 {
-		return pid, errno
-	}
-	for i := range steps {
-		s := &steps[i]
-		if _, _, errno := syscall.RawSyscall6(s.call, s.args[0], s.args[1], s.args[2], s.args[3], 0, 0); errno != 0 && !s.optional {
-			failed.step, failed.errno = i, errno
-			break
-		}
-	}
-	for {
-		_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 127, 0, 0, 0, 0, 0)
-	}
-}
+const cloneFlags = unix.CLONE_VM | int(unix.SIGCHLD) //nolint:unused // the assembly has it
+
+// clone returns only in the parent. The child uses no stack. It stops at the first step that fails and is not optional.
+func clone(first, last *step, failed *mishap) (pid int)

@@ -78,7 +78,6 @@ type Run struct {
 	Continued, Reaped chan struct{}
 
 	script *script
-	failed *mishap
 	before time.Duration // the CPU time of earlier runs
 	tracer *tracer       // nil if it is not traced
 
@@ -100,11 +99,7 @@ type Ending struct {
 // Start starts p, traced unless opts is nil, and returns when it runs or has failed to. The caller
 // must be locked to its thread, which must have no_new_privs, and call Wait from it.
 func Start(p Program, opts *Options) (*Run, error) {
-	failed, err := sharedMishap()
-	if err != nil {
-		return nil, err
-	}
-	r := &Run{Ended: make(chan struct{}), Continued: make(chan struct{}, 1), Reaped: make(chan struct{}, 1), failed: failed, before: childrensCPU()}
+	r := &Run{Ended: make(chan struct{}), Continued: make(chan struct{}, 1), Reaped: make(chan struct{}, 1), before: childrensCPU()}
 	var filter *unix.SockFprog
 	if opts != nil {
 		r.tracer = newTracer(*opts, p.Dir)
@@ -118,7 +113,7 @@ func Start(p Program, opts *Options) (*Run, error) {
 	ours, theirs := pair[0], pair[1]
 	defer unix.Close(ours)
 	if r.script, err = p.script(ours, theirs, filter); err == nil {
-		r.Pid, err = r.script.spawn(failed)
+		r.Pid, err = r.script.spawn()
 	}
 	if _ = unix.Close(theirs); err != nil {
 		return nil, err
@@ -170,6 +165,8 @@ func (r *Run) serveUntil(done func() bool) {
 			switch {
 			case c.status.Continued():
 				nudge(r.Continued)
+			case c.status.Stopped() && r.tracer == nil: // it has asked its parent to trace it
+				_ = ptrace(unix.PTRACE_DETACH, c.thread, 0, uintptr(c.status.StopSignal()))
 			case c.status.Stopped():
 				r.tracer.stopped(c.thread, c.status)
 			default:
@@ -214,7 +211,7 @@ func (r *Run) gone(c change) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ending.Status, r.over = c.status, true
-	if errno := r.failed.errno; errno != 0 && r.script.steps[r.failed.step].tracing {
+	if errno := r.script.failed.errno; errno != 0 && r.script.failed.tracing {
 		r.ending.Err = fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
 	} else if r.tracer != nil && r.tracer.refusal != nil {
 		r.ending.Err = fmt.Errorf("%w: %w", ErrRefused, r.tracer.refusal)
