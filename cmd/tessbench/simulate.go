@@ -124,6 +124,7 @@ func newSimulateCommand() *cobra.Command {
 	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&tight, "tight-bound", false, "also compare with a bound that counts copies between regions; some seconds a run")
 	f.StringVar(&model.First, "first", "", "hear the pilots of this `region` a moment before the others")
+	f.BoolVar(&model.AsReplayed, "as-replayed", false, "take an hour unsaved to be 60 leases, as a replay's grid does, and not 12 save intervals")
 	f.Int64Var(&model.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
 	f.BoolVar(&model.NearStores, "near-stores", false, "what if outputs were committed on their region's stores, and delivered afterwards")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")

@@ -11,6 +11,9 @@ func (w *world) newScheduler() (err error) {
 		Policy: w.Policy, Weights: w.Weights, Pieces: true, Lease: w.lease, Interval: w.CheckpointIntervalS, HalfLife: w.HalfLifeS(),
 		Links: map[string]float64{}, Egress: map[string]float64{},
 	}
+	if w.AsReplayed {
+		cfg.Interval = 0
+	}
 	for _, r := range w.Regions {
 		cfg.Links[r.Name] = r.LinkBytesPerS
 	}

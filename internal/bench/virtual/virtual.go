@@ -31,8 +31,12 @@ type Options struct {
 	Sample func(Sample)
 	// First, if set, names a region whose pilots are heard a quarter of a lease before the others, as some always are on a real grid.
 	// What the planner decides in that moment can double a night. It is off so that older results stand; try
-	// each region when a replay is slower than its model. See journal/heavy-night.md.
+	// each region when a replay is slower than its model. See journal/model-check.md.
 	First string
+	// AsReplayed counts the hour for which a job may go unsaved as 60 leases, as a replay's grid does, and not as twelve save intervals,
+	// which it stands for. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
+	// see journal/model-check.md.
+	AsReplayed bool
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
