@@ -134,6 +134,7 @@ func (svc *Service) ForgetFiles(ctx context.Context, req *api.ForgetFilesRequest
 // unlisted returns the catalogue's paths at or under top that an origin does not show now. So naming too high a folder forgets nothing that is there.
 func (svc *Service) unlisted(ctx context.Context, origin *api.Node, top string) ([]string, error) {
 	ls := svc.newLister(false)
+	ls.lenient = true // a server without listings shows nothing under a folder
 	defer ls.close()
 	l, err := ls.askOrigins(ctx, []*api.Node{origin}, []string{top}, nil)
 	if err != nil {

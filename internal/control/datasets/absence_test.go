@@ -1,6 +1,8 @@
 package datasets_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
@@ -95,4 +97,19 @@ func TestADatasetOfAnotherCountThanExpectedIsNotAdded(t *testing.T) {
 	}
 	g.refuses("there is no dataset", "dataset", "show", "d")
 	g.adds("run/a run/b", "run", "--expect-files", "2")
+}
+
+func TestAFolderCanBeForgottenAtAServerWithoutListings(t *testing.T) {
+	t.Parallel()
+	g, dir := start(t, func(*api.Settings) {}), t.TempDir()
+	g.Write(dir, "run/f", []byte("events"))
+	server := httptest.NewServer(http.FileServer(http.Dir(dir)))
+	defer server.Close()
+	g.Write(g.Archive, "other", nil)
+	g.addOrigin("plain", server.URL)
+	dataset := g.add("run/f")
+	g.check(os.Remove(dir + "/run/f"))
+	task := g.Run("submit", "--dataset", dataset, "--", "cat", "{input}")
+	g.Run("admin", "forget", "plain", "run")
+	g.refuses("failed", "wait", task)
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -229,4 +231,35 @@ func TestThreeCopiesAreMadeAtOnceAndKept(t *testing.T) {
 	g.wipe(g.stores[0])
 	g.wipe(g.stores[2])
 	g.mustRead(all)
+}
+
+// Each round leaves surplus copies, and then a store is restarted or loses its disk while the decisions on them are under way.
+func TestDroppingAmongFaultsEndsWithJustTheWantedCopies(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(7, 4))
+	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
+	var all []*api.Stored
+	for round := range 6 {
+		all = append(all, g.putMany(round+1, 15)...)
+		away, victim, wiped := g.stores[random.IntN(4)], g.stores[random.IntN(4)], random.IntN(2) == 0
+		away.stop()
+		g.awaitSites(2, all)
+		asked, struck := make(chan struct{}), make(chan struct{})
+		first := sync.OnceFunc(func() { close(asked) })
+		g.deciding(func(string) error {
+			first()
+			<-struck
+			return nil
+		})
+		g.start(away)
+		<-asked
+		if victim.stop(); wiped {
+			g.wipe(victim)
+		}
+		close(struck)
+		g.mustRead(all)
+		g.start(victim)
+		g.awaitSites(2, all)
+		g.awaitCopies(2, all)
+	}
 }
