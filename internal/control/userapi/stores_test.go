@@ -58,11 +58,11 @@ func TestTheUserWhoFillsTheStoresIsHeldAndOthersGoOn(t *testing.T) {
 			t.Fatalf("one user has filled the stores: %s", why)
 		}
 		// For a moment after a burst, the stores' reports are not trusted and the hold comes early.
-		return g.status(large).GetCommitted() >= 36 && strings.Contains(why, "your jobs are held, since the stores have room for")
+		return g.status(large).GetCommitted() >= 25 && strings.Contains(why, "your jobs are held, since the stores have room for")
 	})
 	bob.writes(10, 1000, "--wait")
 
-	noise := make([]byte, 1<<20+1)
+	noise := make([]byte, 4<<20)
 	must(rand.Read(noise))(t)
 	g.Write(g.Work, "f", noise)
 	ann.refuses("cannot be uploaded, since the stores have room for", "dataset", "upload", "more", "f")

@@ -43,6 +43,9 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)
 	}
+	if r.URL.Query().Has("surplus") {
+		s.surplusSeen.Store(true)
+	}
 	if r.URL.Query().Has("abandon") {
 		for _, id := range ids {
 			if err := s.disk.Forget(id); err != nil {

@@ -232,7 +232,11 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	if failure != nil && ctx.Err() == nil {
 		r.repairWarnings.Do(func() { r.Log.Warn("repair is incomplete, and will be tried again", "error", failure) })
 	}
-	return r.left(id, holders, failure)
+	left := r.left(id, holders, failure)
+	if left == nil && !r.view.equal(r.server.view.Load()) { // a store may have come back, and the surveys have passed the new copy by
+		return &entry{id: id, lack: unknown}
+	}
+	return left
 }
 
 // copyTo uses another store's reserve only for a last copy that no store which is away or draining can add to.

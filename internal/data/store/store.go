@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,6 +73,7 @@ type server struct {
 	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
 	surplusSeen atomic.Bool // since the last pass of shedSurplus began
+	surplusOn   sync.Map    // the other stores, by name, that are yet to be told of one
 	sheddings   atomic.Uint64
 	sparedAt    atomic.Pointer[time.Time] // when a repair was last put off for another store's reserve
 

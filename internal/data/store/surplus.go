@@ -48,10 +48,17 @@ func (l *leaving) cancel(id packs.ID) {
 	}
 }
 
-// noteSurplus takes the holders that a count of an object's copies has ended with.
+// noteSurplus takes the holders that a count of an object's copies has ended with. Any of them may have missed its copy in its own count.
 func (r repair) noteSurplus(id packs.ID, holders []*api.Node) {
-	if !r.view.draining && !placement.Among(r.view.policy.Keepers(holders, id.Key), r.self()) {
-		r.surplusSeen.Store(true)
+	keepers := r.view.policy.Keepers(holders, id.Key)
+	for _, n := range holders {
+		if placement.Among(keepers, n) {
+			continue
+		} else if n.GetName() == r.Name {
+			r.surplusSeen.Store(true)
+		} else {
+			r.surplusOn.Store(n.GetName(), true)
+		}
 	}
 }
 
@@ -63,6 +70,11 @@ func (s *server) shedSurplus(ctx context.Context) error {
 		v := s.view.Load()
 		if v == nil || v.inGrace || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {
 			return false
+		}
+		for _, peer := range v.up {
+			if _, seen := s.surplusOn.LoadAndDelete(peer.GetName()); seen {
+				s.client.TellSurplus(ctx, s.Token(auth.Store), peer)
+			}
 		}
 		if began.IsZero() {
 			if !s.surplusSeen.Swap(false) {
@@ -86,7 +98,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 		case len(objects) > 0:
 			after = objects[len(objects)-1].ID
 		default:
-			after, began, rest = packs.ID{}, time.Time{}, time.Now().Add(max(lease, time.Since(began)))
+			after, began, rest = packs.ID{}, time.Time{}, time.Now().Add(max(lease, 10*time.Since(began)))
 		}
 		return true
 	})

@@ -5,19 +5,23 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -116,7 +120,7 @@ func TestNoCopyIsDroppedBesideABadOne(t *testing.T) {
 	}
 }
 
-// The decision is held up while each keeper in turn loses its disk, and is given the time to be repaired.
+// The decision is held up while a keeper loses its disk and is repaired around.
 func TestADecisionThatComesLateTakesNoCopyThatIsCounted(t *testing.T) {
 	t.Parallel()
 	g, stored, keepers, third := withSurplus(t)
@@ -145,10 +149,14 @@ func TestADecisionThatComesLateTakesNoCopyThatIsCounted(t *testing.T) {
 	}
 	g.wipe(keepers[0]) // so the repair must send the object to the third store again
 	waittest.Until(t, "the repair", func() bool { return len(counted()) == 2 })
+	keepers[1].stop()
+	holdings := g.standingOf(third).GetHoldings()
 	close(late)
-	waittest.Until(t, "the drop to end", func() bool { n, _ := waittest.Inside("(*server).shed"); return n == 0 })
-	if holders := g.holders(stored); len(holders) != 2 {
-		t.Errorf("%d copies are left", len(holders))
+	waittest.Until(t, "the decision to be acted on", func() bool { return g.standingOf(third).GetHoldings() != holdings })
+	third.stop() // which waits for that to end
+	g.start(third)
+	if !slices.Contains(g.holders(stored), third) {
+		t.Error("the copy that the repair counted has been dropped")
 	}
 }
 
@@ -262,4 +270,20 @@ func TestDroppingAmongFaultsEndsWithJustTheWantedCopies(t *testing.T) {
 		g.awaitSites(2, all)
 		g.awaitCopies(2, all)
 	}
+}
+
+func TestAStoreIsToldOfASurplusCopyThatItsOwnSurveyMissed(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "s0", "s1", "s2")
+	g.deciding(allow)
+	all := g.putMany(1, 1)
+	waittest.Until(t, "the first surveys", g.surveyed)
+	keepers, p := g.holders(all[0]), output(all[0].Object).Parcel(t)
+	third := g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return !slices.Contains(keepers, s) })]
+	token := third.Token(auth.Store)
+	_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPut, Address: third.Address, Body: p.Open(), Size: p.Size,
+		Path: copyPath + storeclient.Query(all[0].Object, p.Hash), Token: token}, time.Minute)
+	check(t, err)
+	g.client.Mend(t.Context(), token, []*api.Node{g.Directory().Node(keepers[0].Name)}, []packs.ID{{Key: all[0].Object, Hash: p.Hash}})
+	g.awaitCopies(2, all)
 }

@@ -120,6 +120,11 @@ func (c *Client) Verify(ctx context.Context, token string, store *api.Node, ids 
 	return whole
 }
 
+// TellSurplus has a store look for copies of its own that are no longer wanted.
+func (c *Client) TellSurplus(ctx context.Context, token string, store *api.Node) {
+	c.holds(ctx, token, []*api.Node{store}, nil, "?surplus=1")
+}
+
 // Abandon tells a store that nothing refers to these objects, so that it need not miss those of which it has only a bad copy.
 func (c *Client) Abandon(ctx context.Context, token string, store *api.Node, ids []ID) {
 	c.holds(ctx, token, []*api.Node{store}, ids, "?abandon=1")
