@@ -1,6 +1,6 @@
 // Package ration shares out the last of the stores' room, so that no user can fill it for the others.
 //
-// A user may store up to Multiple times what is still free. So one user alone stops at nine tenths of the stores, the largest
+// A user may store up to Multiple times what is still free. So one user alone stops at 95% of the stores, after their alarm at 90%. The largest
 // are held first as room runs out, and whoever stores little goes on. It needs no setting, and no ranking of the users.
 package ration
 
@@ -11,7 +11,7 @@ import (
 )
 
 // Multiple is how many times the free room one user may store.
-const Multiple = 9
+const Multiple = 19
 
 // smallUpload is always let in, so that a user who is held can still send a script.
 const smallUpload = 1 << 20

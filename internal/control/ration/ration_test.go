@@ -32,7 +32,7 @@ func TestUsersStopLargestFirstAndLeaveRoomForANewcomer(t *testing.T) {
 				}
 			}
 		}
-		if last := users[len(users)-1]; room < Room(last.Stored/(Multiple+1)) || room > capacity/10 {
+		if last := users[len(users)-1]; room < Room(last.Stored/(Multiple+1)) || room > capacity/20 {
 			t.Errorf("%+v leave %d bytes", users, room)
 		}
 		if most := room.Share([]User{{PerJob: 1000, Stored: 1000, Unended: 20}}); len(most) > 0 {
@@ -57,7 +57,7 @@ func TestAReportThatLagsLetsNoMoreIn(t *testing.T) {
 		jobs := room.Share([]User{{Stored: stored, PerJob: 1, Unended: 1e6}})[""]
 		history = append(history, stored+int64(min(jobs, 300)))
 	}
-	if stored := history[len(history)-1]; stored < 890 || stored > 901 {
+	if stored := history[len(history)-1]; stored < 940 || stored > 951 {
 		t.Errorf("one user has stored %d of %d", stored, capacity)
 	}
 }
