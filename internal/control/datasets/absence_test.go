@@ -113,3 +113,13 @@ func TestAFolderCanBeForgottenAtAServerWithoutListings(t *testing.T) {
 	g.Run("admin", "forget", "plain", "run")
 	g.refuses("failed", "wait", task)
 }
+
+func TestAFolderThatHasMovedToAnotherOriginIsReadThere(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "run/f", []byte("events"))
+	dataset := g.add("run")
+	g.check(os.Rename(g.Archive+"/run", b.dir+"/run"))
+	g.gives("events", dataset, "run/f")
+}

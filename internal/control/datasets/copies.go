@@ -39,8 +39,12 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
 	return frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*api.CompareResponse, error) {
 		past, err := catalog.PastOf(r, entry)
+		caller := auth.Caller(ctx).GetName()
+		// The caller was asked for the file when it was added, and lacked it. So its copy is of no older version.
+		madeSince := len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), caller) && len(past.Seen) > 0 && !slices.Contains(past.Seen, caller)
 		for _, n := range others {
-			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(past.Seen, n.GetName()), past.Read && past.Unstamped) {
+			answer := resp.GetAnswers()[n.GetName()]
+			if moved := madeSince && answer.GetNoFolder(); !moved && awaited(n, answer, slices.Contains(past.Seen, n.GetName()), past.Read && past.Unstamped) {
 				resp.Awaited = append(resp.Awaited, n.GetName())
 			}
 		}
