@@ -2238,7 +2238,7 @@ type Lineage struct {
 	Code          []*Code                `protobuf:"bytes,1,rep,name=code,proto3" json:"code,omitempty"`                                     // oldest first
 	LeftOut       []*Omission            `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // at most 10,000
 	MoreLeftOut   uint64                 `protobuf:"varint,3,opt,name=more_left_out,json=moreLeftOut,proto3" json:"more_left_out,omitempty"` // beyond those
-	EqualInputs   []*EqualInputs         `protobuf:"bytes,4,rep,name=equal_inputs,json=equalInputs,proto3" json:"equal_inputs,omitempty"`    // for at most 10 tasks
+	EqualInputs   []*EqualInputs         `protobuf:"bytes,4,rep,name=equal_inputs,json=equalInputs,proto3" json:"equal_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2308,7 +2308,9 @@ type EqualInputs struct {
 	Dataset       string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	SameAs        string                 `protobuf:"bytes,4,opt,name=same_as,json=sameAs,proto3" json:"same_as,omitempty"`
-	More          uint64                 `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"` // other files of the task that repeat one before them
+	More          uint64                 `protobuf:"varint,5,opt,name=more,proto3" json:"more,omitempty"`          // other files of the dataset that repeat one before them
+	Files         []uint64               `protobuf:"varint,6,rep,packed,name=files,proto3" json:"files,omitempty"` // the ids of them all, unless they are too many. No answer has them.
+	Copies        bool                   `protobuf:"varint,7,opt,name=copies,proto3" json:"copies,omitempty"`      // only with compare_inputs: an origin has shown them all to be separate files, and not links
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2376,6 +2378,20 @@ func (x *EqualInputs) GetMore() uint64 {
 		return x.More
 	}
 	return 0
+}
+
+func (x *EqualInputs) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *EqualInputs) GetCopies() bool {
+	if x != nil {
+		return x.Copies
+	}
+	return false
 }
 
 // Code is what the jobs of one task or retry ran.
@@ -4867,13 +4883,15 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
 	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\x127\n" +
-	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\"|\n" +
+	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\"\xaa\x01\n" +
 	"\vEqualInputs\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x17\n" +
 	"\asame_as\x18\x04 \x01(\tR\x06sameAs\x12\x12\n" +
-	"\x04more\x18\x05 \x01(\x04R\x04more\"\xf9\x01\n" +
+	"\x04more\x18\x05 \x01(\x04R\x04more\x12\x14\n" +
+	"\x05files\x18\x06 \x03(\x04R\x05files\x12\x16\n" +
+	"\x06copies\x18\a \x01(\bR\x06copies\"\xf9\x01\n" +
 	"\x04Code\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
 	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +

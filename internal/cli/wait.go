@@ -111,7 +111,7 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 	}
 	globs := cmd.Flags().StringArray("glob", nil, "fetch only the files whose name, last element or folder fits this `GLOB`, where ** is any depth; may repeat, or follow DIR (default all)")
 	partial := cmd.Flags().Bool("partial", false, "fetch what there is of an incomplete task, instead of exiting 1")
-	equal := cmd.Flags().Bool("allow-equal-inputs", false, "fetch the results though two files of one dataset had the same bytes, and so were both counted")
+	equal := cmd.Flags().Bool("allow-equal-inputs", false, "fetch the results though two files of one dataset had the same bytes, and may be one file that was counted twice")
 	return onTarget(cmd, false, func(c *client.Client, t target, rest []string) error {
 		const fewResults = 20
 		var status *api.TaskStatus
@@ -145,6 +145,9 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 			noteLeftOut(cmd, result.Lineage)
 		}
 		noteMixedCode(cmd, result.Lineage)
+		if equal := result.Lineage.GetEqualInputs(); len(equal) > 0 && equal[0].GetCopies() {
+			warn(cmd, []string{equal[0].Describe() + "; they are copies, and each has been counted"})
+		}
 		if result.Cut > 0 {
 			note(cmd, "Cut: the middle of the logs of %s, which passed the grid's max_log. Have the program write large results to a file.", counted(result.Cut, "job"))
 		}

@@ -74,3 +74,12 @@ func markGone(tx *record.Txn, g *Gone) {
 func (s *Registration) seenAgain(stamps map[string]uint64) {
 	s.Gone = slices.DeleteFunc(s.Gone, func(origin string) bool { return stamps[origin] != 0 })
 }
+
+// Unchanged reports whether an origin's copy has the stamps that it was seen with for an entry.
+func Unchanged(r pebble.Reader, entry *api.File, origin string, now map[string]uint64) (bool, error) {
+	place := &Place{}
+	_, err := record.Get(r, placeKey(entry), place)
+	return slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool {
+		return s.GetFile() == entry.GetId() && s.GetStamps()[origin] != 0 && !s.changed(origin, now)
+	}), err
+}

@@ -14,9 +14,9 @@ import (
 
 // No listing can tell every link from a file, so a dataset may have one file under two names. But each has its hash by the time that it is read.
 
-// findEqualInputs returns nil unless a task has read two files of the archive, from one dataset, that have the same bytes.
+// findEqualInputs returns, for each dataset that has any, the files of the archive with the same bytes that a task has read.
 // Empty files count nothing twice, and outputs and uploads are known to be different files.
-func findEqualInputs(r pebble.Reader, chain queue.Chain) (*api.EqualInputs, error) {
+func findEqualInputs(r pebble.Reader, chain queue.Chain) (all []*api.EqualInputs, _ error) {
 	if len(chain[0].Info.GetSpec().GetDatasets()) == 0 {
 		return nil, nil
 	}
@@ -24,34 +24,50 @@ func findEqualInputs(r pebble.Reader, chain queue.Chain) (*api.EqualInputs, erro
 	if err != nil {
 		return nil, err
 	}
-	var found *api.EqualInputs
 	for _, dataset := range slices.Sorted(maps.Keys(inputs)) {
-		files := inputs[dataset]
-		first := map[string]string{} // path by hash, among the files of one size
-		for i, in := range files {
-			if i == 0 || files[i-1].size != in.size {
-				clear(first)
-				if i+1 == len(files) || files[i+1].size != in.size {
-					continue
-				}
+		equal := &api.EqualInputs{Task: chain[0].ID, Dataset: dataset}
+		for files := inputs[dataset]; len(files) > 0; {
+			n := 1
+			for n < len(files) && files[n].size == files[0].size {
+				n++
 			}
-			f, err := catalog.File(r, in.id)
-			if err != nil {
+			if err := addEqual(r, equal, files[:n]); err != nil {
 				return nil, err
 			}
-			hash := string(f.GetHash())
-			switch twin := first[hash]; {
-			case hash == "" || f.GetObject() != "":
-			case twin == "":
-				first[hash] = f.GetPath()
-			case found == nil:
-				found = &api.EqualInputs{Task: chain[0].ID, Dataset: dataset, Path: f.GetPath(), SameAs: twin}
-			default:
-				found.More++
-			}
+			files = files[n:]
+		}
+		if equal.GetPath() != "" {
+			slices.Sort(equal.Files)
+			equal.Files = slices.Compact(equal.Files)
+			all = append(all, equal)
 		}
 	}
-	return found, nil
+	return all, nil
+}
+
+// addEqual takes files of one size.
+func addEqual(r pebble.Reader, equal *api.EqualInputs, files []sizedInput) error {
+	if len(files) == 1 {
+		return nil
+	}
+	first := map[string]*api.File{} // by hash
+	for _, in := range files {
+		f, err := catalog.File(r, in.id)
+		if err != nil {
+			return err
+		}
+		hash := string(f.GetHash())
+		switch twin := first[hash]; {
+		case hash == "" || f.GetObject() != "":
+		case twin == nil:
+			first[hash] = &api.File{Id: f.GetId(), Path: f.GetPath()}
+		case equal.GetPath() == "":
+			equal.Path, equal.SameAs, equal.Files = f.GetPath(), twin.GetPath(), append(equal.Files, twin.GetId(), f.GetId())
+		default:
+			equal.More, equal.Files = equal.GetMore()+1, append(equal.Files, twin.GetId(), f.GetId())
+		}
+	}
+	return nil
 }
 
 type sizedInput struct {

@@ -43,3 +43,23 @@ func TestResultsThatCountAFileTwiceAreFetchedOnlyOnRequest(t *testing.T) {
 	g.Run("dataset", "add", "outputs", "--from-task", sound)
 	g.Run("get", run("cat {inputs} > n", "--dataset", "outputs"), "chained")
 }
+
+func TestCopiesThatAnOriginTellsApartAreFetchedWithAWarning(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	for _, name := range []string{"trial/a", "trial/b", "trial/c"} {
+		g.Write(g.Archive, name, []byte("1\n"))
+	}
+	g.Run("dataset", "add", "trial", "trial")
+	task := g.Run("submit", "--wait", "--dataset", "trial", "--output", "n", "--", "cp", "{input}", "n")
+	merged := g.merge(task)
+	g.Run("wait", merged)
+	for _, task := range []string{task, merged} {
+		g.says(`"trial/a" and "trial/b" of the dataset trial are equal (and 1 more files repeat another); they are copies`, "get", task, task)
+	}
+
+	// Now it may have been a link when it was read.
+	g.Write(g.Archive, "new", []byte("1\n"))
+	must(0, os.Rename(g.Archive+"/new", g.Archive+"/trial/c"))(t)
+	g.refuses("no origin shows them to be separate files", "get", merged, "later")
+}

@@ -22,7 +22,7 @@ const (
 	maxLeftOut      = 10_000
 	maxLeftOutBytes = 2 << 20
 	maxCodeBytes    = 512 << 10
-	maxEqualInputs  = 10
+	maxEqualBytes   = 1 << 20
 )
 
 // lineageReader gathers the lineage of some tasks, with each task in it once.
@@ -31,7 +31,8 @@ type lineageReader struct {
 	lineage    *api.Lineage
 	tasks      map[uint64]bool
 	left       map[string]bool
-	bytes      int    // of what is left out
+	bytes      int // of what is left out
+	equalBytes int
 	unfinished uint64 // a task whose failed jobs are yet to be retried, and not left out
 	brief      bool   // do not compare the tasks' own inputs, which reads all their jobs
 }
@@ -197,9 +198,7 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 		for _, o := range inherited.GetLeftOut() {
 			l.leaveOut(o)
 		}
-		for _, equal := range inherited.GetEqualInputs() {
-			l.noteEqual(equal)
-		}
+		l.noteEqual(inherited.GetEqualInputs())
 	}
 	if logged {
 		return nil
@@ -212,9 +211,19 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 	return nil
 }
 
-func (l *lineageReader) noteEqual(equal *api.EqualInputs) {
-	noted := l.lineage.GetEqualInputs()
-	if equal != nil && len(noted) < maxEqualInputs && !slices.ContainsFunc(noted, func(e *api.EqualInputs) bool { return e.GetTask() == equal.GetTask() }) {
+// noteEqual keeps one more when the room is used up, without its files: those can then never be shown to be copies.
+func (l *lineageReader) noteEqual(all []*api.EqualInputs) {
+	for _, equal := range all {
+		noted := l.lineage.GetEqualInputs()
+		same := func(e *api.EqualInputs) bool {
+			return e.GetTask() == equal.GetTask() && e.GetDataset() == equal.GetDataset()
+		}
+		if l.equalBytes > maxEqualBytes || slices.ContainsFunc(noted, same) {
+			continue
+		}
+		if l.equalBytes += proto.Size(equal); l.equalBytes > maxEqualBytes {
+			equal.Files = nil
+		}
 		l.lineage.EqualInputs = append(noted, equal)
 	}
 }

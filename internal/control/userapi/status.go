@@ -99,7 +99,8 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 	if req.GetCompareInputs() {
 		read = frontend.Browse[*api.ShowResponse]
 	}
-	return read(ctx, svc.front, func(r pebble.Reader) (*api.ShowResponse, error) {
+	var equal []*api.EqualInputs // with the names that the caller may not see
+	resp, err := read(ctx, svc.front, func(r pebble.Reader) (*api.ShowResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -130,9 +131,17 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 			lineage.unfinished = req.GetTask()
 		}
 		all, err := lineage.readAll([]uint64{req.GetTask()})
-		resp.Lineage = visible(ctx, r, all, status.GetUser())
+		resp.Lineage, equal = visible(ctx, r, all, status.GetUser()), all.GetEqualInputs()
 		return resp, err
 	})
+	for i := 0; i < len(equal) && err == nil && req.GetCompareInputs(); i++ {
+		err = svc.Datasets.JudgeEqual(ctx, equal[i])
+		shown := resp.GetLineage().GetEqualInputs()[i]
+		if shown.Copies = equal[i].GetCopies(); shown.GetPath() != "" {
+			shown.Path, shown.SameAs = equal[i].GetPath(), equal[i].GetSameAs()
+		}
+	}
+	return resp, err
 }
 
 // Jobs implements api.TasksHandler.

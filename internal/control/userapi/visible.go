@@ -43,7 +43,7 @@ func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir st
 		}
 	}
 	for _, equal := range lineage.GetEqualInputs() {
-		if !sees(equal.GetTask()) {
+		if equal.Files = nil; !sees(equal.GetTask()) {
 			equal.Dataset, equal.Path, equal.SameAs = "", "", ""
 		}
 	}
