@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -154,7 +155,7 @@ func find(dir riofs.Directory, path string, better func(key, found riofs.Key) bo
 // would fail on any branch of a class that groot does not know.
 func countTTree(class string, data []byte) (int64, error) {
 	const bases = 4 // TNamed, TAttLine, TAttFill and TAttMarker
-	const anyVersion, oldestVersion = -1, 16
+	const anyVersion, oldestVersion, integersBy = -1, 5, 16
 	r := rbytes.NewRBuffer(data, nil, 0, nil)
 	if class != "TTree" {
 		r.ReadHeader(class, anyVersion)
@@ -167,5 +168,10 @@ func countTTree(class string, data []byte) (int64, error) {
 	if version < oldestVersion {
 		return 0, fmt.Errorf("it is a TTree of version %d, and tess reads %d and later", version, oldestVersion)
 	}
-	return r.ReadI64(), r.Err()
+	// Early versions, which Geant4 still writes, have a double. Read as an integer, any from 1 up is far more than a file can hold.
+	count := r.ReadI64()
+	if asDouble := math.Float64frombits(uint64(count)); version < integersBy && asDouble >= 1 {
+		count = int64(asDouble)
+	}
+	return count, r.Err()
 }
