@@ -265,6 +265,10 @@ func TestTheLedgerHasEveryNameOnce(t *testing.T) {
 					t.Errorf("%q is not there once", want)
 				}
 			}
+			twice := ledgerOf(t, c, `cat gone; cat /tess-ledger-anew; cat gone gone`)
+			if n := len(slices.DeleteFunc(twice, func(r string) bool { return r != "M./gone" })); n != 2 {
+				t.Errorf("a name that was missed before and after the ledger began anew is there %d times", n)
+			}
 			if again := ledgerOf(t, c, "true"); slices.Contains(again, "M./d/gone") || len(again) < 2 {
 				t.Errorf("the next run's is %q", again)
 			}

@@ -24,6 +24,9 @@ func Missed(record []byte) (path string, missed bool) {
 
 const largestLedger = 64 << 20
 
+// anew is a name whose look-up has each record written once more, so that a program can tell its phases apart.
+const anew = "/tess-ledger-anew"
+
 // A ledger writes each record once.
 type ledger struct {
 	w       io.Writer
@@ -35,6 +38,10 @@ type ledger struct {
 func (t *tracer) record(k kind, path string) {
 	l := t.ledger
 	if l == nil || k != incomplete && (!strings.HasPrefix(path, "/") || isDevice(path) && !strings.Contains(path, "/..")) {
+		return
+	}
+	if path == anew {
+		clear(l.written)
 		return
 	}
 	record := string(k) + path + "\x00"
