@@ -8,8 +8,10 @@
 
 **Fix.** Texts stay as they are, and `view.View` leads Python to the sent copies. What a job looks for in vain comes back with its result, and `result()` refuses that if the caller's machine has it.
 
-**Still open.** Compiled code opens files without Python, and nothing shows its arguments. It finds nothing at the caller's path, which ROOT reports but a bare `ifstream` may not. If the sent code uses ROOT or `ctypes`, the path of what was sent, or of its folder, fails by name (1812). One that the function joins from other parts, or whose file was not sent, is not guarded. `test_compiled_code_finds_a_sent_file_by_a_path_that_the_function_joins` is expected to fail.
+**Open in 0.6.0.** Compiled code opens files without Python, and nothing shows its arguments. It finds nothing at the caller's path, which ROOT reports but a bare `ifstream` may not. If the sent code uses ROOT or `ctypes`, the path of what was sent, or of its folder, fails by name (1812). One that the function joins from other parts, or whose file was not sent, is not guarded.
 
 **Test.** `test_a_pattern_that_a_module_made_after_its_import_is_noticed`, `test_the_callers_folder_reads_as_at_home`, `test_a_file_that_was_not_sent_is_noticed_though_the_error_is_caught`, `test_a_job_has_the_sent_files_and_the_order_of_sets`.
 
 **Cost.** See 1802 and 1805.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)).

@@ -8,8 +8,10 @@
 
 **Fix.** A flag that guards only settings stays at home. If it guards more, repeating and skipping may both be wrong, so the job fails when the flag differs from that of its own import. The settings that change numbers and can be read, of ROOT, numpy and `decimal`, are read at home and put in force in the job, whoever made them (`settings.py`).
 
-**Still open.** Any other setting is lost if the script made it, or if its guard is a flag of the script's or a key in a shared table: a package's state cannot be read in general. Refusing a script whose source changes a package was tried with `effects.py`. It cannot tell RooFit's `setEpsAbs` from `gStyle.SetOptStat`, `gPad.Update`, `gSystem.mkdir` or a `Snapshot`, so it refused ordinary scripts, and it missed `vector.register_awkward()`. One case of `test_a_setting_that_the_script_has_made_is_noticed` is expected to fail.
+**Open in 0.6.0.** Any other setting is lost if the script made it, or if its guard is a flag of the script's or a key in a shared table: a package's state cannot be read in general. Refusing a script whose source changes a package was tried with `effects.py`. It cannot tell RooFit's `setEpsAbs` from `gStyle.SetOptStat`, `gPad.Update`, `gSystem.mkdir` or a `Snapshot`, so it refused ordinary scripts, and it missed `vector.register_awkward()`. One case of
 
 **Test.** `test_a_job_has_the_callers_settings`, `test_a_job_has_the_callers_settings_of_root`, `test_a_package_is_set_up_in_the_job_though_it_was_at_home`, `test_setting_up_that_can_be_neither_repeated_nor_skipped_is_refused`.
 
 **Cost.** A function that both loads a table and sets a package up under one flag is refused once it has run at home. Reading ROOT's settings takes 0.4 s, at home and in each process of a job.
+
+**In 0.7.0.** Witnesses now refuse it, unless only rare events show it and no variable holds a differing number ([how](../map-checks.md)).

@@ -8,8 +8,10 @@
 
 **Fix.** Such a path comes back as the one beside the caller's module, and so does one through its parent folder. A pattern comes back with its number of matches, so that other files beside the module do not count. A relative name that the user's code missed, or a pattern with no match, comes back too, and is compared with the names that the working folder had when `map` was called.
 
-**Still open.** Only the session that called `map` knows that folder, which must not change a task's key. Nothing is noted under `~`, in a forked child, or of a relative name in another program. Three more would refuse sound work: a pattern that matches some files, as those sent from another folder; a listing of the job's own folder; and the caller's name of a sent file, which code tries before the job's. Three cases of `test_a_lack_by_a_relative_name_is_noticed` are expected to fail.
+**Open in 0.6.0.** Only the session that called `map` knows that folder, which must not change a task's key. Nothing is noted under `~`, in a forked child, or of a relative name in another program. Three more would refuse sound work: a pattern that matches some files, as those sent from another folder; a listing of the job's own folder; and the caller's name of a sent file, which code tries before the job's. Three cases of
 
 **Test.** `test_sending_relative.py`, `test_a_lack_beside_a_sent_module_is_noticed`, `test_a_lack_next_to_a_sent_modules_folder_is_noticed`, `test_a_folder_that_was_sent_beside_a_module_may_grow`, `test_a_job_may_make_files_beside_a_sent_module`.
 
 **Cost.** `os.listdir` or `os.walk` of a sent module's own folder is refused if the caller's has more names, since nothing shows which were wanted. Use `glob`. A fallback after a miss by a relative name is refused if the working folder has that file.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)). A listing of the working folder by compiled code or another program is left to the witnesses.

@@ -8,8 +8,10 @@
 
 **Fix.** Python reads and lists the copy, but for what the job has written itself.
 
-**Still open.** Compiled code and other programs open the path without Python, as in 1601, and so does the importer, for a module that was not sent by its source. `test_compiled_code_reads_the_copy_though_it_sees_the_callers` is expected to fail.
+**Open in 0.6.0.** Compiled code and other programs open the path without Python, as in 1601, and so does the importer, for a module that was not sent by its source.
 
 **Test.** `test_a_sent_file_is_as_it_was_though_the_job_sees_the_callers`.
 
 **Cost.** Python does not see a change that another program in the job makes to such a file.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)).

@@ -6,8 +6,10 @@
 
 **Cause.** Since 1812 such a path is no text in the job.
 
-**Still open.** Each of these needs a real text or makes one, and `f"{SF}"` is also how a path for ROOT is built, which would then be an empty chain in silence. Giving the job's path in its place changes keys and results (1602). The refusal is the lesser harm. `os.path.basename(SF)` works.
+**Open in 0.6.0.** Each of these needs a real text or makes one, and `f"{SF}"` is also how a path for ROOT is built, which would then be an empty chain in silence. Giving the job's path in its place changes keys and results (1602). The refusal is the lesser harm. `os.path.basename(SF)` works.
 
-**Test.** `test_such_a_path_may_be_printed` is expected to fail.
+**Test.**
 
 **Cost.** None.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)).

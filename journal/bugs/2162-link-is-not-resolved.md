@@ -8,8 +8,10 @@
 
 **Fix.** Where the job sees the link, `lstat` looks at that. Reads still get the copy.
 
-**Still open.** Where the job does not see the caller's folder, it has only the copy. Nothing was tried. `test_a_sent_link_is_a_link_where_a_job_does_not_see_it` is expected to fail.
+**Open in 0.6.0.** Where the job does not see the caller's folder, it has only the copy. Nothing was tried.
 
 **Test.** `test_a_sent_link_that_a_job_sees_is_a_link`.
 
 **Cost.** None.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)).

@@ -6,4 +6,6 @@
 
 **Cause.** Since the fix of 2070, a lambda's digest has the globals that it names, and a dictionary is compared whole.
 
-**Still open.** Nothing shows whether the import called the lambda, and to leave its globals out would bring back 2070's wrong result. `test_a_cut_may_change_though_a_lambda_beside_a_setting_reads_it` is expected to fail.
+**Open in 0.6.0.** Nothing shows whether the import called the lambda, and to leave its globals out would bring back 2070's wrong result.
+
+**In 0.7.0.** What an import hands to a package is now compared without following lambdas, and the witnesses cover the rest ([how](../map-checks.md)).

@@ -6,4 +6,6 @@
 
 **Cause.** Above the job's folder, only a path through a missing neighbour is taken for one beside the caller's module.
 
-**Still open.** Other paths there are the machine's own too. A pattern is also compared only by its count, so a file sent from elsewhere can hide one that is missed. No fix was tried. `test_a_lack_far_above_a_sent_module_is_noticed` is expected to fail.
+**Open in 0.6.0.** Other paths there are the machine's own too. A pattern is also compared only by its count, so a file sent from elsewhere can hide one that is missed. No fix was tried.
+
+**In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)).

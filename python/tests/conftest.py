@@ -12,6 +12,10 @@ import uproot
 SIZES = [1000, 0, 2500, 300]  # entries in each file, which are numbered on through the dataset
 
 
+def pytest_configure(config):
+    config.addinivalue_line("filterwarnings", "error::tess.Unchecked")
+
+
 def write(path, start, entries, rntuple):
     number = np.arange(start, start + entries)
     columns = {"number": number, "Jet_pt": ak.unflatten(np.repeat(number / 2, number % 3), number % 3)}

@@ -176,7 +176,8 @@ def test_software_supplies_the_interpreter_and_its_packages(tmp_path):
 
         return only_there.FACTOR * len(events)
 
-    assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2).result() == 2 * len(EVERY)
+    with pytest.warns(tess.Unchecked, match="only_there"):
+        assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2).result() == 2 * len(EVERY)
 
 
 def test_a_scan_of_a_global_gives_each_value_its_own_result(tmp_path):
@@ -207,7 +208,7 @@ def test_an_empty_list_of_datasets_is_refused():
 
 def test_one_jobs_share_is_never_the_result():
     task = tess.map(len, "tree", files_per_job=2)
-    assert tess.MapTask(task.reduce_id).result() == len(EVERY)
+    assert tess.MapTask(task.reduce_id).result(check=False) == len(EVERY)
     with pytest.raises(tess.Error, match="share"):
         tess.MapTask(task.id).result()
 

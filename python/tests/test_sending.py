@@ -1,14 +1,11 @@
 """A function gives in a process that lacks the user's files what it gives at home."""
 
-import contextlib
 import os
 import shutil
 import subprocess
 import sys
 
 import pytest
-
-from tess import lacking, results
 
 FILES = {
     "cuts.py": """\
@@ -251,7 +248,6 @@ CASES = {
 SEND = "\nimport sys\nfrom tess import sending\nopen('../sent', 'wb').write(sending.dumps(fn, [], True)[0])\n"
 UNKEYED = SEND.replace("True", "False")
 RUN = "from tess import receiving\nprint(receiving.loads(open('sent', 'rb').read())[0]())"
-NOTE = "\nfrom tess import results, view\nopen('%s', 'wb').write(results.dumps(None, view.notes.lacks()))"
 
 
 def python(folder, script, **env):
@@ -271,19 +267,8 @@ def at_home(folder, script, **env):
     return printed
 
 
-def in_job(folder, script=RUN, inside=".", sent=(), **env):
-    """Return what a job prints, or the reason if result() would refuse it once the hidden home is back."""
-    result, home, hidden = folder / "result", folder / "home", folder / "hidden"
-    got = python(folder / inside, script + NOTE % result, **env)
-    if not result.exists():
-        return got
-    (reader := results.Reader(result.read_bytes(), {})).load()
-    result.unlink()
-    with contextlib.ExitStack() as afterwards:
-        if hidden.exists():
-            shutil.rmtree(home, ignore_errors=True)  # the job may have written there
-            afterwards.callback(hidden.rename(home).rename, hidden)
-        return lacking.complaint(reader.lacks(), lacking.Working(str(home), sent)) or got
+def in_job(folder, script=RUN, inside=".", **env):
+    return python(folder / inside, script, TMPDIR=str(folder), **env)
 
 
 @pytest.mark.parametrize("name", CASES)
@@ -312,9 +297,9 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
         ),
         ("open('cpp.ini', 'w').write('[cuts]\\npt=50')\nfrom cpp import fn", "cpp.PT goes into C++"),
         ("import reader\nETA = 2\nfn = lambda: reader.pt('eta'.upper()) + 1", "__main__.ETA was not sent"),
-        ("import settings\nsettings.PT = 50\nfrom declares import fn", "settings.PT goes into C++"),
+        ("import settings\nsettings.PT = 50\nfrom declares import fn", "declares.s.PT goes into C++"),
         ("import settings\nsettings.ETA = 50\nfrom declares import fn", "settings.ETA goes into C++"),
-        ("import settings\nsettings.Cuts.PT = 50\nfrom declares import fn", "settings.Cuts.PT goes into C++"),
+        ("import settings\nsettings.Cuts.PT = 50\nfrom declares import fn", "declares.s.Cuts.PT goes into C++"),
         ("from built import fn", "built.PT goes into C++"),
         (
             "import inspect, sys\nfn = lambda: inspect.getmembers(sys.modules[__name__], inspect.isfunction)",
@@ -364,24 +349,21 @@ def test_a_generator_whose_state_was_set_keeps_it(tmp_path, bits):
 
 def test_an_import_leaves_the_job_in_its_folder(tmp_path):
     at_home(tmp_path, "import os\nhome = os.getcwd()\nfrom wanders import one as fn\nos.chdir(home)" + SEND)
-    assert in_job(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}\n"
+    assert in_job(tmp_path, RUN + "\nimport os\nprint(os.getcwd())") == f"1\n{tmp_path}/home\n"
 
 
 def with_files(folder, script, files, sent, shared=False, send=SEND):
-    """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`.
-
-    If result() would refuse what the job gave, the reason takes its place.
-    """
+    """Return what fn prints at home, and in a job that has copies of some files, and sees the rest if `shared`."""
     for place, names in (("home", files), ("job", sent)):
         for name in names:
             (folder / place / name).parent.mkdir(parents=True, exist_ok=True)
             (folder / place / name).write_text(files[name])
-    send = send.replace("[]", repr(tops := sorted({name.partition("/")[0] for name in sent})))
+    send = send.replace("[]", repr(sorted({name.partition("/")[0] for name in sent})))
     expected = python(folder / "home", script + send.replace("../sent", f"{folder}/job/sent") + "print(fn())")
     assert "Error" not in expected
     if not shared:
         (folder / "home").rename(folder / "hidden")
-    got = in_job(folder, "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN, "job", tops)
+    got = in_job(folder, "import os, sys\nsys.path.insert(0, os.getcwd())\n" + RUN, "job")
     if not shared:
         shutil.rmtree(folder / "home", ignore_errors=True)  # the job may have written there
         (folder / "hidden").rename(folder / "home")
@@ -437,18 +419,6 @@ def test_a_path_that_an_import_made_is_a_label_and_a_file(tmp_path, script, sent
     assert got == expected
 
 
-@pytest.mark.parametrize(
-    ("use", "reason"),
-    [
-        ("ctypes.CDLL(None).access(HERE.encode(), 0)", "home is the caller's path"),
-        ("{HERE: 1}.get(os.path.dirname(__file__))", "either may be meant"),
-    ],
-)
-def test_a_path_that_may_mean_either_place_fails_by_name(tmp_path, use, reason):
-    files = {"mine.py": f"import ctypes, os\nHERE = os.path.dirname(__file__)\ndef fn(): return {use}\n"}
-    assert reason in with_files(tmp_path, "from mine import fn", files, files)[1]
-
-
 @pytest.mark.parametrize("script", ["from tables import fn", LATE.format("tables")])
 def test_paths_that_the_job_sees_stay(tmp_path, script):
     assert with_files(tmp_path, script, TABLES, ["tables.py"], shared=True) == ("(True, '7', '7')\n",) * 2
@@ -488,8 +458,6 @@ def test_a_path_that_a_module_made_after_its_import_is_still_a_key(tmp_path, kin
     [
         "class Cuts:\n    def code(self): return str(config.PT)\nhelper.Declare(Cuts().code())",
         "class Cuts:\n    def __init__(self): self.pt = config.PT\nhelper.Declare(str(Cuts().pt))",
-        "helper.Declare('%(PT)s' % vars(config))",
-        "helper.Declare('%(PT)s' % config.__dict__)",
         "cpp = helper.Declare\ncpp(str(config.PT))",
         "from helper import declare as cpp\ncpp(str(config.PT))",
     ],
@@ -510,20 +478,6 @@ def test_a_generator_whose_state_may_be_set_or_drawn_is_refused(tmp_path):
     assert "either drawn from or given a state" in at_home(tmp_path, script + SEND)
 
 
-def test_a_job_stays_where_an_import_took_the_caller(tmp_path):
-    module = "import os\nos.chdir(os.path.dirname(__file__))\ndef fn(): return os.path.exists('sf.txt')\n"
-    files = {"pkg/sf.py": module, "pkg/sf.txt": ""}
-    assert with_files(tmp_path, "from pkg.sf import fn", files, files) == ("True\n", "True\n")
-
-
-def test_a_job_does_not_stay_in_an_empty_namesake_of_the_callers_folder(tmp_path):
-    module = "import os\nos.chdir(os.path.dirname(__file__))\ndef fn(): return os.path.exists('gain.txt')\n"
-    at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND)
-    (tmp_path / "home").mkdir()
-    (tmp_path / "gain.txt").write_text("7")
-    assert in_job(tmp_path) == "True\n"
-
-
 def test_cpp_that_is_joined_from_a_set_is_accepted(tmp_path):
     module = "CODE, Declare = ';'.join(set('abcdefgh')), len\nDeclare(CODE)\ndef fn(): return 1\n"
     at_home(tmp_path, f"open('mine.py', 'w').write({module!r})\nfrom mine import fn" + SEND, PYTHONHASHSEED="1")
@@ -539,13 +493,6 @@ def test_what_is_installed_on_the_path_is_not_own(tmp_path):
 def test_a_seed_at_a_modules_top_does_not_make_jobs_alike(tmp_path):
     at_home(tmp_path, "from toys import draw as fn" + SEND)
     assert float(in_job(tmp_path)) != float(in_job(tmp_path))
-
-
-def test_a_module_that_was_sent_finds_the_files_beside_it(tmp_path):
-    at_home(tmp_path, "import pkg\nfn = lambda: pkg.__file__" + SEND)
-    (tmp_path / "pkg").mkdir()
-    (tmp_path / "pkg/__init__.py").write_text(FILES["pkg/__init__.py"])
-    assert in_job(tmp_path) == "pkg/__init__.py\n"
 
 
 def test_compiled_files_do_not_change_what_is_sent(tmp_path):

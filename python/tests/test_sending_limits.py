@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from test_sending import SEND, UNKEYED, python, with_files
+from test_sending import SEND, UNKEYED, in_job, python, with_files
 
 import tess
 
@@ -29,13 +29,6 @@ def both(folder, module, script="from mine import fn", send=SEND):
 
 def test_a_cached_constructor_knows_the_objects_that_were_sent(tmp_path):
     assert both(tmp_path, YEAR) == ("3\n", "3\n")
-
-
-def test_a_pattern_that_a_module_made_after_its_import_is_noticed(tmp_path):
-    module = HERE + "import glob\ndef fn(): return len(glob.glob(PATTERN))\n"
-    script = "import mine\nmine.PATTERN = mine.HERE + '/*.txt'\ndef fn(): import mine; return mine.fn()"
-    assert "the job cannot see" in both(tmp_path, module, script)[1]
-    assert with_files(tmp_path, script.replace("/*", "/sf/*"), {"mine.py": module} | DATA, DATA) == ("2\n", "2\n")
 
 
 def test_a_sent_files_path_may_be_a_key(tmp_path):
@@ -76,14 +69,8 @@ def fn(): return LOOSE.pt
 
 def test_an_unseeded_generator_that_jumped_does_not_make_jobs_alike(tmp_path):
     module = "import numpy as np\nRNG = np.random.Generator(np.random.PCG64().jumped())\ndef fn(): return RNG.random()"
-    assert "does not show whether a PCG64 that jumped" in both(tmp_path, module)[1]
-
-
-@pytest.mark.xfail(reason="what a cache holds may be private or true of one process only, so it is not sent")
-def test_a_change_to_what_a_cache_holds_is_noticed(tmp_path):
-    module = "import functools\n@functools.cache\ndef config(): return {'pt': 10}\ndef fn(): return config()['pt']\n"
-    expected, got = both(tmp_path, module, "import mine\nmine.config()['pt'] = 50\nfn = mine.fn")
-    assert got == expected
+    assert float(both(tmp_path, module)[1]) != float(in_job(tmp_path, inside="job"))
+    assert "does not show whether a PCG64 that jumped" in python(tmp_path, module + SEND)
 
 
 def test_an_object_has_what_new_sets_and_its_state_omits(tmp_path):
@@ -133,16 +120,6 @@ def test_the_callers_folder_reads_as_at_home(tmp_path, use):
     assert got == expected
 
 
-@pytest.mark.parametrize("send", [SEND, UNKEYED])
-@pytest.mark.parametrize(
-    "use", ["open(SF + '/b.txt')", "os.path.exists(SF + '/b.txt')", "subprocess.getoutput(f'cat {SF}/b.txt')"]
-)
-def test_a_file_that_was_not_sent_is_noticed_though_the_error_is_caught(tmp_path, use, send):
-    script = f"{HOLDS}def fn():\n    try: return bool({use})\n    except Exception: return None"
-    got = with_files(tmp_path, script, DATA, ["sf/a.txt"], send=send)[1]
-    assert f"the job cannot see {tmp_path}/home/sf/b.txt" in got
-
-
 @pytest.mark.usefixtures("grid")
 def test_a_job_has_the_sent_files_and_the_order_of_sets(tmp_path):
     for name, text in {**DATA, "other/a.txt": "9"}.items():
@@ -186,13 +163,6 @@ def fn(): once('late'); return builtins.early, builtins.late
     assert both(tmp_path, module, "from mine import fn\nfn()") == ("(1, 1)\n",) * 2
 
 
-@pytest.mark.parametrize(("sent", "printed"), [(["cut.txt"], "50\n"), (["mine.py"], "the file cut.txt decides")])
-def test_a_file_that_decides_a_packages_setting_must_be_sent(tmp_path, sent, printed):
-    module = "import math, os\nmath.cut = int(open('cut.txt').read()) if os.path.exists('cut.txt') else 10\n"
-    files = {"mine.py": module + "def fn(): return math.cut", "cut.txt": "50"}
-    assert printed in with_files(tmp_path, "from mine import fn", files, sent)[1]
-
-
 @pytest.mark.parametrize("made", ["random.Random(SEED)", "np.random.default_rng(SEED)"])
 def test_a_generator_with_a_long_seed_keeps_its_state(tmp_path, made):
     module = f"import random, numpy as np\nSEED = 2**127 + 1\nRNG = {made}\ndef fn(): return RNG.random()"
@@ -232,56 +202,17 @@ except pickle.PicklingError as error: print(got == [4, Shift()], "has a Shift as
     assert python(tmp_path, script) == "True True\n"
 
 
-@pytest.mark.parametrize("name", ["gain.txt", "*.txt"])
-def test_a_modules_path_is_not_given_to_compiled_code(tmp_path, name):
-    module = "import ctypes\ndef fn(): return ctypes.CDLL(None).access(PATH.encode(), 0)\n"
-    script = f"import mine, os\nmine.PATH = os.path.abspath('{name}')\nfn = mine.fn"
-    assert f"{name} is the caller's path" in both(tmp_path, module, script)[1]
+def test_a_setting_that_reaches_a_package_through_an_object_is_carried(tmp_path):
+    module = "import config, decimal\nC = decimal.getcontext()\nC.prec = config.PT\n"
+    script = "import config, decimal\nconfig.PT = 5\nimport mine\nfn = lambda: mine and decimal.Decimal(1) / 3"
+    assert both(tmp_path, module, script) == ("0.33333\n",) * 2
 
 
-def test_compiled_code_finds_a_sent_file_by_the_callers_path(tmp_path):
-    script = "import ctypes, os\nP = os.path.abspath('sf/a.txt')\nfn = lambda: ctypes.CDLL(None).access(P.encode(), 0)"
-    expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
-    assert got == expected or "RuntimeError" in got
-
-
-@pytest.mark.xfail(reason="compiled code opens files without Python, and only whole paths of what was sent are guarded")
-def test_compiled_code_finds_a_sent_file_by_a_path_that_the_function_joins(tmp_path):
-    script = "import ctypes, os\nPARTS = os.path.abspath('sf/a.txt').split('/')\n"
-    script += "fn = lambda: ctypes.CDLL(None).access('/'.join(PARTS).encode(), 0)"
-    expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
-    assert got == expected or "RuntimeError" in got
-
-
-@pytest.mark.parametrize(
-    ("setting", "use"),
-    [
-        ("C = decimal.getcontext()\nC.prec = config.PT", "decimal.Decimal(1) / 3"),
-        pytest.param(
-            "C = csv\nC.field_size_limit(config.PT)",
-            "csv.field_size_limit()",
-            marks=pytest.mark.xfail(reason="what an import hands to a package is found from its source"),
-        ),
-    ],
-)
-def test_a_setting_that_reaches_a_package_through_an_object_is_noticed(tmp_path, setting, use):
-    module = f"import config, csv, decimal\n{setting}\n"
-    script = f"import config, csv, decimal\nconfig.PT = 5\nimport mine\nfn = lambda: mine and {use}"
-    expected, got = both(tmp_path, module, script)
-    assert got == expected or "RuntimeError" in got
-
-
-@pytest.mark.xfail(reason="the order of a set that the function makes depends on the process's seed for hashes")
-def test_a_set_that_the_function_makes_has_the_callers_order(tmp_path):
-    expected, got = with_files(tmp_path, "fn = lambda: list(set('abcdefghijklmnop'))", {"a": ""}, ["a"], send=UNKEYED)
-    assert got == expected
-
-
-@pytest.mark.xfail(reason="numpy records such a seed just as it records the system's")
 def test_a_long_seed_that_is_computed_is_not_taken_for_none(tmp_path):
     module = "import numpy as np\nRNG = np.random.default_rng(int('9' * 38))\ndef fn(): return RNG.random()"
     expected, got = both(tmp_path, module)
-    assert got == expected or "Error" in got
+    assert got == expected
+    assert "had a long seed or none" in python(tmp_path, module + SEND)
 
 
 @pytest.mark.xfail(reason="a hook that no sent code names may hold a password, so what it reads is not sent")

@@ -10,14 +10,13 @@ ROOT = """\
 class gInterpreter:
     def AddIncludePath(path): gInterpreter.path = path
     def Declare(code): gInterpreter.code = code; return True
-class gStyle:
-    def SetOptStat(value): gInterpreter.path = value
 class gROOT:
     def cd(): pass
 def SetOwnership(thing, owns): pass
 """
 ONCE = "import numpy as np, ROOT\nDONE = False\nTABLE, LIST, SEEN = None, [], set()\n"
-ONCE += "def fn():\n    set_up()\n    return np.geterr()['divide'], vars(ROOT.gInterpreter).get('code'), LIST\n"
+ONCE += "def fn():\n    set_up()\n"
+ONCE += "    return np.geterr(), np.getbufsize(), vars(ROOT.gInterpreter).get('code'), LIST\n"
 ONCE += "def set_up(how='raise'):\n    global DONE, TABLE\n    "
 TRIED = "import mine\nfn = mine.fn\nfn()"
 
@@ -27,10 +26,10 @@ def with_root(folder, module, script):
     return with_files(folder, script, files, ["ROOT.py"])
 
 
-@pytest.mark.parametrize("call", ["gInterpreter.AddIncludePath", "gStyle.SetOptStat"])
 @pytest.mark.parametrize(("year", "printed"), [("2018", "inc/2018\n"), ("2017", "config.YEAR goes into C++")])
-def test_a_search_path_or_a_style_is_compared(tmp_path, call, year, printed):
-    module = f"import ROOT, config\nROOT.{call}('inc/' + config.YEAR)\ndef fn(): return ROOT.gInterpreter.path"
+def test_a_search_path_is_compared(tmp_path, year, printed):
+    module = "import ROOT, config\nROOT.gInterpreter.AddIncludePath('inc/' + config.YEAR)\n"
+    module += "def fn(): return ROOT.gInterpreter.path"
     assert printed in with_root(tmp_path, module, f"import config\nconfig.YEAR = '{year}'\nfrom mine import fn")[1]
 
 
@@ -48,6 +47,7 @@ def test_a_search_path_may_be_the_callers_folder(tmp_path, folder, sent):
     [
         "if not DONE:\n        np.seterr(divide='raise')\n        DONE = True",
         "if DONE: return\n    np.seterr(divide='raise')\n    print(end='')\n    DONE = True",
+        "if not DONE:\n        np.setbufsize(16)\n        DONE = True",
         "if how not in SEEN:\n        np.seterr(divide=how)\n        SEEN.add(how)",
         "if not DONE:\n        ROOT.gInterpreter.code = 'macro'\n        DONE = True",
         "if DONE: return True\n    DONE = ROOT.gInterpreter.Declare('w')\n    return DONE",
@@ -61,10 +61,9 @@ def test_a_package_is_set_up_in_the_job_though_it_was_at_home(tmp_path, body):
 @pytest.mark.parametrize(
     "body",
     [
-        "if not DONE:\n        np.seterr(divide='raise')\n        LIST.append(1)\n        DONE = True",
-        "if not DONE:\n        np.seterr(divide=how)\n        DONE = True",
-        "if TABLE is None:\n        np.seterr(divide='raise')\n        TABLE = [1]\n    return TABLE",
-        "if how in SEEN: return 0\n    SEEN.add(how)\n    np.seterr(divide='raise')\n    return 1",
+        "if not DONE:\n        np.setbufsize(16)\n        LIST.append(1)\n        DONE = True",
+        "if not DONE:\n        np.setbufsize(16 * len(how))\n        DONE = True",
+        "if TABLE is None:\n        np.setbufsize(16)\n        TABLE = [1]\n    return TABLE",
     ],
 )
 def test_setting_up_that_can_be_neither_repeated_nor_skipped_is_refused(tmp_path, body):
@@ -80,21 +79,23 @@ STOPS = "GAIN = int(open('gain.txt').read())\n"
 @pytest.mark.parametrize(
     "rest",
     [
-        STOPS + "np.seterr(divide='raise')",
-        "def set_up(): np.seterr(divide='raise')\n" + STOPS + "set_up()",
-        "np.seterr(divide='raise' + open('ga' + 'in.txt').read()[:0])",
+        STOPS + "np.setbufsize(16)",
+        "def set_up(): np.setbufsize(16)\n" + STOPS + "set_up()",
+        "np.setbufsize(16 + len(open('ga' + 'in.txt').read()[:0]))",
     ],
 )
 def test_an_import_that_stops_before_a_setting_fails_the_job(tmp_path, rest):
-    files = {"mine.py": f"import numpy as np\n{rest}\ndef fn(): return np.geterr()['divide']", "gain.txt": "7"}
+    files = {"mine.py": f"import numpy as np\n{rest}\ndef fn(): return np.getbufsize()", "gain.txt": "7"}
     assert "the import of mine stopped" in with_files(tmp_path, "from mine import fn", files, ["mine.py"])[1]
-    assert with_files(tmp_path, "from mine import fn", files, files) == ("raise\n", "raise\n")
+    assert with_files(tmp_path, "from mine import fn", files, files) == ("16\n", "16\n")
 
 
 @pytest.mark.parametrize(
     "rest",
     [
-        "np.seterr(divide='raise')\n" + STOPS,
+        "np.setbufsize(16)\n" + STOPS,
+        STOPS + "np.seterr(divide='raise')",
+        "import argparse\nGAIN = argparse.ArgumentParser().parse_args()\nnp.setbufsize(16)",
         STOPS + "import decimal\ndecimal.getcontext().prec = 3\nDeclare = len\nDeclare('')",
         STOPS + "if __name__ == '__main__': np.seterr(divide='raise')\ndef later(): np.seterr(divide='raise')",
     ],
@@ -103,34 +104,6 @@ def test_an_import_may_stop_where_no_setting_in_use_is_left(tmp_path, rest):
     files = {"mine.py": f"import numpy as np\n{rest}\ndef fn(): return np.geterr(), GAIN", "gain.txt": "7"}
     expected, got = with_files(tmp_path, "from mine import fn", files, ["mine.py"])
     assert got == expected
-
-
-@pytest.mark.parametrize(
-    ("change", "printed"),
-    [
-        ("pass", "done\n"),
-        ("config.C['f'] = lambda x: 2 * x", "config.C goes into C++"),
-        ("config.C['f'] = config.C['g']", "config.C goes into C++"),
-        ("config.C['h'] = config.times(3)", "config.C goes into C++"),
-        ("config.K = 5", "config.C goes into C++"),
-    ],
-)
-def test_another_lambda_is_another_value(tmp_path, change, printed):
-    files = {
-        "config.py": "def times(n): return lambda x: n * x\nK = 1\n"
-        "C = {'f': lambda x: x, 'g': lambda x: K * x, 'h': times(2)}",
-        "mine.py": "import config\nDeclare = len\nDeclare([f(3) for f in config.C.values()])\ndef fn(): return 'done'",
-    }
-    assert printed in with_files(tmp_path, f"import config\n{change}\nfrom mine import fn", files, files)[1]
-
-
-@pytest.mark.parametrize("reads", ["1", "len(config.C)"], ids=["by digest", "sent"])
-@pytest.mark.parametrize(("order", "printed"), [("list", "done\n"), ("reversed", "config.C goes into C++")])
-def test_another_order_is_another_value(tmp_path, reads, order, printed):
-    module = f"import config\nDeclare = len\nDeclare(config.C)\ndef fn(): return {reads} and 'done'"
-    files = {"config.py": "C = {20: 1, 50: 2}", "mine.py": module}
-    script = f"import config\nconfig.C = dict({order}(config.C.items()))\nfrom mine import fn"
-    assert printed in with_files(tmp_path, script, files, files)[1]
 
 
 @pytest.mark.parametrize("reads", ["1", "len(C)"], ids=["by digest", "sent"])
@@ -142,10 +115,6 @@ def test_a_dictionary_that_is_filled_from_a_set_may_have_any_order(tmp_path, rea
 @pytest.mark.parametrize(
     "script",
     [
-        pytest.param(
-            "np.setbufsize(16)\ndef fn(): return np.getbufsize()",
-            marks=pytest.mark.xfail(reason="a job does not run the script, and only some settings are read"),
-        ),
         "np.seterr(divide='raise')\ndef fn(): return np.geterr()",
         "DONE = False\ndef fn():\n    global DONE\n    if not DONE: DONE = np.seterr(divide='raise')\n"
         "    return np.geterr()\nfn()",
@@ -209,7 +178,7 @@ def test_a_setting_of_root_is_not_read_for_a_function_that_does_without(tmp_path
 
 
 OPTION = "import numpy as np\nYEAR = 2016\ndef set_year(year):\n    global YEAR\n    if year == YEAR: return\n"
-OPTION += "    YEAR = year\n    np.seterr(divide='ignore')\n"
+OPTION += "    YEAR = year\n    np.setbufsize(16)\n"
 
 
 @pytest.mark.parametrize(
@@ -251,22 +220,17 @@ def test_a_table_or_a_message_under_a_flag_is_accepted(tmp_path, body):
 
 @pytest.mark.parametrize(("last", "printed"), [("", "7\n"), ("STEPS['a']()", "the import of mine stopped")])
 def test_an_import_may_stop_before_it_only_names_a_function(tmp_path, last, printed):
-    module = f"import numpy as np\n{STOPS}def fn():\n    np.seterr(divide='raise')\n    return GAIN\n"
+    module = f"import numpy as np\n{STOPS}def fn():\n    np.setbufsize(16)\n    return GAIN\n"
     files = {"mine.py": module + "STEPS = {'a': fn}\n" + last, "gain.txt": "7"}
     assert printed in with_files(tmp_path, "from mine import fn", files, ["mine.py"])[1]
 
 
-@pytest.mark.xfail(reason="a digest cannot tell whether the import called the lambda")
 def test_a_cut_may_change_though_a_lambda_beside_a_setting_reads_it(tmp_path):
     module = "import numpy as np\nPT = 20\nCFG = {'errors': 'ignore', 'cut': lambda pt: pt > PT}\n"
     module += "np.seterr(all=CFG['errors'])\ndef fn(): return np.abs(PT)"
     assert both(tmp_path, module, "import mine\nmine.PT = 30\nfn = mine.fn") == ("30\n", "30\n")
 
 
-@pytest.mark.parametrize(
-    "setting",
-    ["seterr('raise')", pytest.param("setbufsize(16)", marks=pytest.mark.xfail(reason="this setting is not read"))],
-)
 @pytest.mark.parametrize(
     "module",
     [
@@ -275,9 +239,11 @@ def test_a_cut_may_change_though_a_lambda_beside_a_setting_reads_it(tmp_path):
     ],
     ids=["a flag in an attribute", "another name after a stop"],
 )
-def test_a_setting_that_the_sources_do_not_show_is_not_skipped(tmp_path, module, setting):
+def test_a_setting_that_the_sources_do_not_show_is_not_skipped(tmp_path, module):
     head = "import numpy as np\ndef state(): return np.geterr(), np.getbufsize()\n"
-    expected, got = with_files(tmp_path, TRIED, {"mine.py": head + module % setting, "gain.txt": "7"}, ["mine.py"])
+    expected, got = with_files(
+        tmp_path, TRIED, {"mine.py": head + module % "seterr('raise')", "gain.txt": "7"}, ["mine.py"]
+    )
     assert got == expected or "RuntimeError" in got
 
 
@@ -287,5 +253,5 @@ def test_a_setting_that_the_sources_do_not_show_is_not_skipped(tmp_path, module,
 )
 def test_a_step_that_may_change_a_sent_value_is_not_done_twice(tmp_path, step, printed):
     module = "import numpy as np\nDONE, W, SIZE = False, np.ones(1), 16\ndef fn():\n    global DONE\n    if not DONE:\n"
-    module += f"        np.seterr(divide='ignore')\n        {step}\n        DONE = True\n    return W"
+    module += f"        np.setbufsize(16)\n        {step}\n        DONE = True\n    return W"
     assert printed in both(tmp_path, module, TRIED)[1]

@@ -17,57 +17,17 @@ def fn(_):
     for path in tables(): chain.Add(path)
     return {chain.GetEntries()}
 """
-OPENS = "import ctypes\ndef opens(path): return ctypes.CDLL(None).access(path.encode(), 0) == 0\n"
 
 
 @pytest.mark.usefixtures("grid")
-def test_a_cached_list_of_paths_gives_a_full_chain(tmp_path, archive):
-    (tmp_path / "sf").mkdir()
-    (tmp_path / "sf/a.root").write_bytes((archive / "broken/a.root").read_bytes())
-    (tmp_path / "mine.py").write_text(CHAIN)
-    script = "import tess, mine\nprint(mine.fn(0), tess.map(mine.fn, 'tree', reduce=set.union, send='sf').result())"
-    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True) == "{100} {100}\n"
-
-
-@pytest.mark.usefixtures("grid")
-def test_a_path_that_a_module_has_kept_gives_no_empty_chain(tmp_path, archive):
+def test_a_path_that_a_module_has_kept_gives_a_full_chain(tmp_path, archive):
     (tmp_path / "sf").mkdir()
     (tmp_path / "sf/a.root").write_bytes((archive / "broken/a.root").read_bytes())
     (tmp_path / "mine.py").write_text(
         CHAIN + "KEPT, find = {}, tables\ndef tables(): return KEPT.setdefault(0, find())"
     )
     script = "import tess, mine\nprint(mine.fn(0), tess.map(mine.fn, 'tree', reduce=set.union, send='sf').result())"
-    done = subprocess.run([sys.executable, "-c", script], cwd=tmp_path, text=True, capture_output=True)
-    assert "a.root is the caller's path" in done.stderr
-
-
-@pytest.mark.parametrize("use", ["ALL[0]", "HERE + '/sf/a.txt'", "f'{PATH}'", "copy.deepcopy(ALL)[0]"])
-def test_a_path_that_the_script_holds_is_not_given_to_compiled_code(tmp_path, use):
-    script = f"{HOLDS}{OPENS}import copy\nHERE, ALL, PATH = os.getcwd(), [SF + '/a.txt'], pathlib.Path(SF)\n"
-    assert "is the caller's path" in with_files(tmp_path, f"{script}def fn(): return opens({use})", DATA, DATA)[1]
-
-
-def test_such_a_path_is_still_a_key_a_name_and_a_result(tmp_path):
-    script = f"""{HOLDS}{OPENS}import pickle
-from tess import results
-PATH = pathlib.Path(SF)
-WEIGHTS = {{SF: 2, PATH: 3}}
-def fn():
-    names = opens(os.path.basename(SF)), opens(PATH.name)
-    return WEIGHTS[SF], WEIGHTS[PATH], names, pickle.loads(results.dumps(WEIGHTS))
-"""
-    expected, got = with_files(tmp_path, script, DATA, DATA)
-    assert got == expected
-
-
-@pytest.mark.parametrize(
-    "paths", ["glob.glob(SF + '/*.txt') or glob.glob('sf/*.txt')", "[SF if os.path.isdir(SF) else 'sf']"]
-)
-def test_python_tells_of_no_file_that_compiled_code_cannot_open(tmp_path, paths):
-    script = f"{HOLDS}{OPENS}def fn(): return sum(map(opens, {paths}))"
-    expected, got = with_files(tmp_path, script, DATA, DATA, send=UNKEYED)
-    assert got == expected or "relative name" in got
-    assert with_files(tmp_path, script.replace("abspath", "relpath"), DATA, DATA)[1] == expected
+    assert subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True) == "{100} {100}\n"
 
 
 @pytest.mark.parametrize("statement", ["np.seterr(all='ignore')", "Declare('')"])
@@ -116,7 +76,7 @@ def test_what_no_sent_code_reads_is_not_uploaded(tmp_path, monkeypatch, name):
     assert got == expected
 
 
-@pytest.mark.parametrize(("value", "printed"), [("10", "10\n"), ("50", "the variable CUT")])
+@pytest.mark.parametrize(("value", "printed"), [("10", "10\n"), ("50", "os.environ.CUT goes into")])
 def test_a_variable_that_decides_a_packages_setting_must_be_given(tmp_path, value, printed):
     module = "import math, os\nos.environ.setdefault('CUT', '10')\nmath.cut = os.environ['CUT']\n"
     script = f"import os\nos.environ['CUT'] = '{value}'\nfrom mine import fn"

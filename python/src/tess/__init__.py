@@ -7,7 +7,7 @@ The package drives the `tess` command, which must be on PATH, and finds the grid
 """
 
 from tess.command import Error, Unavailable, UsageError
-from tess.mapping import MapTask, map
+from tess.mapping import MapTask, Unchecked, map
 from tess.protocol import steps
 from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
@@ -18,6 +18,7 @@ __all__ = [
     "Task",
     "TaskFailed",
     "Unavailable",
+    "Unchecked",
     "UsageError",
     "get",
     "map",

@@ -82,8 +82,7 @@ class Adopter:
     def __init__(self) -> None:
         self.modules: list[str] = []
         """The own ones that were imported. No other's classes are changed."""
-        self.classes: dict[str, type] = {}
-        """Those that were sent, by their ids."""
+        self.classes: dict[str, type] = {}  # those that were sent, by their ids
         self._made: list[type] = []
 
     def begin(self, where: tuple[Any, ...], make: Callable[..., type], arguments: tuple[Any, ...]) -> type:

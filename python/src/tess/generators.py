@@ -6,6 +6,7 @@ Where a generator does not show which it is, the calls that make such generators
 import ast
 import functools
 import importlib
+import inspect
 import linecache
 import pickle
 import random
@@ -30,9 +31,7 @@ def _fresh(kind: type, bits: type) -> object:
 
 
 def _refuse(what: str) -> NoReturn:
-    raise pickle.PicklingError(
-        f"{what}, so jobs may or may not be meant to draw the same numbers: make it inside the function"
-    )
+    raise pickle.PicklingError(f"{what}, so jobs may or may not be meant to draw alike: make it inside the function")
 
 
 class _Unseeded(random.Random):
@@ -81,8 +80,9 @@ def _seed(call: ast.Call, names: dict[str, Any]) -> object:
             return None
         case [ast.Constant(value=value), *_]:
             return value
-        case [ast.Name(id=name), *_] if type(value := names.get(name, _UNKNOWN)) in (int, str, type(None)):
-            return value
+        case [ast.Name(id=name) | ast.Attribute(value=ast.Name(id=name)) as seed, *_] if name in names:
+            value = inspect.getattr_static(names[name], seed.attr, ...) if type(seed) is ast.Attribute else names[name]
+            return value if type(value) in (int, str, type(None)) else _UNKNOWN
     return _UNKNOWN
 
 
@@ -131,6 +131,8 @@ class Generators:
             is_systems = type(entropy) is int and 96 < entropy.bit_length() <= 128  # numpy takes 128 bits from it
             if is_systems and entropy not in self._seeds(*makers):
                 if _is_from_its_seed(bits):
+                    if _UNKNOWN in (seeds := self._seeds(*makers)) and None not in seeds:
+                        _refuse(f"your code does not show whether a {makers[-1]} had a long seed or none")
                     return _fresh, (kind, type(bits))
                 if not self._all_have_seeds(*makers):
                     _refuse(f"your code does not show whether a {makers[-1]} that jumped or got a state had a seed")

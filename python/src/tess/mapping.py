@@ -1,19 +1,22 @@
 """tess.map: a function over every entry of a dataset, reduced on the grid."""
 
-import operator
 import os
 import sys
 import tempfile
 import time
+import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 from pathlib import Path
-from typing import Any, Generic, TypeVar, Unpack, cast
+from typing import TYPE_CHECKING, Any, Generic, TypeVar, Unpack, cast
 
-from tess import lacking, parcel
+from tess import parcel
 from tess.command import Error, UsageError
 from tess.task import Inputs, Needs, Options, Task, TaskFailed, merge, submit
+
+if TYPE_CHECKING:  # the rest come late, so that a program that only calls steps() needs neither numpy nor cloudpickle
+    from tess.checking import Caller
 
 T = TypeVar("T")
 
@@ -22,13 +25,17 @@ RESULT = "result.pickle"
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # Has glibc keep the memory of one chunk's arrays for the next, instead of faulting it in again.
 ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
-# A set of texts then has one order in all jobs, so that their results line up.
-HASHING = {"PYTHONHASHSEED": "0"}
+# A set of texts then has one order in all jobs, and pilots record the names that they miss.
+VARIABLES = {**ALLOCATOR, "PYTHONHASHSEED": "0", "TESS_LEDGER": "1"}
+MOST_FORKS = 256
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
-_sent: dict[int, dict[str, type]] = {}
-# By task, what its functions' relative names meant. Only the session that called map knows.
-_working: dict[int, lacking.Working] = {}
+_classes: dict[int, dict[str, type]] = {}
+_callers: dict[int, "Caller"] = {}
+
+
+class Unchecked(UserWarning):
+    """A result could not be compared with what the function gives at home."""
 
 
 @dataclass(frozen=True)
@@ -51,25 +58,34 @@ class MapTask(Task, Generic[T]):
     def cancel(self) -> None:
         for task in {self.id, self.final_id}:
             Task(task).cancel()
+        if self.id in _callers:
+            _callers[self.id].release()
 
-    def result(self, timeout: float | None = None) -> T:
-        """Wait, and return the result. If the function raised, raise TaskFailed with its traceback and its file."""
-        results = self.results(timeout)
+    def result(self, timeout: float | None = None, *, check: bool = True, allow_equal_inputs: bool = False) -> T:
+        """Wait, and return the result. If the function raised, raise TaskFailed with its traceback and its file.
+
+        With `check`, raise that too if the jobs lacked a file that is here, or computed something else than is here.
+        """
+        results = self.results(timeout, check=check, allow_equal_inputs=allow_equal_inputs)
         if len(results) > 1:
             raise Error(f"there is a result for each of {', '.join(results)}: call results()")
         if not results:
             raise Error(f"no file of task {self.id} has any entries, so the function was never called")
         return results.popitem()[1]
 
-    def results(self, timeout: float | None = None) -> dict[str, T]:
+    def results(
+        self, timeout: float | None = None, *, check: bool = True, allow_equal_inputs: bool = False
+    ) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
-        from tess.results import Reader  # here, so that a program that only calls steps() does not need cloudpickle
+        from tess.ledger import unseen
+        from tess.results import Reader
+        from tess.witness import Evidence
 
         self.wait(timeout)
         results: dict[str, T] = {}
-        classes = _sent.setdefault(self.id, {})
+        classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
-            manifest = self.get(folder)
+            manifest = self.get(folder, allow_equal_inputs=allow_equal_inputs)
             for job in manifest["jobs"]:
                 labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
                 path = Path(folder, str(job["job"]), RESULT)
@@ -77,8 +93,7 @@ class MapTask(Task, Generic[T]):
                 if not path.exists():
                     continue
                 values = (reader := Reader(path.read_bytes(), classes)).load()
-                if complaint := lacking.complaint(reader.lacks(), _working.get(self.id)):
-                    raise TaskFailed(f"the result of task {self.id} may be wrong, since {complaint}")
+                evidence.add(reader.evidence())
                 for value in values:
                     if name in results:
                         raise Error(
@@ -86,6 +101,19 @@ class MapTask(Task, Generic[T]):
                             f'with the id of the task that `tess status` lists as "merge of {self.id}"'
                         )
                     results[name] = value
+        if not check:
+            return results
+        caller, doubt = _callers.get(self.id), f"the result of task {self.id} may be wrong, since"
+        if lack := caller.unseen(evidence.lacks) if caller else next(unseen(evidence.lacks), None):
+            raise TaskFailed(f"{doubt} the job cannot see {lack}, which it looked for and is here: put it in send=")
+        gone = "only the session that called tess.map can compare it" * bool(evidence.witnesses)
+        wrong, gap = caller.verdict(evidence) if caller else ("", gone)
+        if wrong:
+            raise TaskFailed(f"{doubt} {wrong}")
+        if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
+            evidence.gaps.add("not all ranges that reached new code could be sent home")
+        if gaps := "; ".join(sorted({*evidence.gaps, gap} - {""})):
+            warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
 
 
@@ -94,9 +122,11 @@ def map(
     dataset: str | Sequence[str] | None = None,
     tree: str = "Events",
     columns: str | Sequence[str] | None = None,
-    reduce: Callable[[T, T], T] = operator.add,
+    reduce: Callable[[T, T], T] | None = None,
     software: str | None = None,
     *,
+    setup: Callable[[], object] | None = None,
+    check: bool = True,
     python: str | None = None,
     chunk_size: int | str | None = None,
     **options: Unpack[Inputs],
@@ -109,28 +139,34 @@ def map(
         dataset: One of ROOT files, or several. Or else give `input_task`.
         tree: The TTree or RNTuple in each file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
-        reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative.
+        reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. By default numbers,
+            histograms and arrays of a fixed shape are added, mappings are added by key, and lists are joined.
         software: An environment from `tess software add`, with uproot and this version of Python.
+        setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
+        check: Have `result()` repeat a few ranges in a fork of this process, and refuse if a job's answer differs.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
         options: Those of `submit` that apply, such as `memory`, `after` and `skip_failed`.
     """
-    if not callable(fn) or not callable(reduce):
-        raise UsageError("fn and reduce must be functions")
+    from tess import checking, sending
+
+    if not callable(fn) or not all(given is None or callable(given) for given in (reduce, setup)):
+        raise UsageError("fn, reduce and setup must be functions")
     if dataset is None and "input_task" not in options:
         raise UsageError("tess.map needs a dataset or an input_task")
     names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
     if names == []:
         raise UsageError("columns is empty: name one, or leave it out for all")
+    starts_small = check and chunk_size is None and "entries_per_step" not in options
     if chunk_size is None:
         chunk_size = options.get("entries_per_step") or "20 MB"
     if not isinstance(chunk_size, str):
         if not isinstance(chunk_size, Integral) or isinstance(chunk_size, bool) or chunk_size < 1:
             raise UsageError(f'chunk_size must be 1 entry or more, or a size such as "20 MB", and is {chunk_size!r}')
         chunk_size = int(chunk_size)
-    reading = parcel.Reading(tree, names, chunk_size)
-    python = python or ("python3" if software or "image" in options else sys.executable)
+    work = parcel.Work(fn, reduce, setup, parcel.Reading(tree, names, chunk_size, starts_small), check)
+    python = python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
     join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
     send = options.get("send") or []
     sent = [os.fsdecode(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
@@ -138,14 +174,22 @@ def map(
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
     given |= {**options, "dataset": dataset, "software": software}
-    given["env"] = {**ALLOCATOR, **HASHING, **options.get("env", {})}
+    given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
-    working = lacking.Working(os.curdir, sent)
+    application, contents = parcel.write(work, sent, repeatable=bool(options.get("key")))
+    if setup:  # only now, since a job runs it on what was sent
+        setup()
+    caller = checking.Caller(contents, sent, options.get("env", {}))
     with tempfile.TemporaryDirectory() as folder:
-        classes = parcel.write(Path(folder), fn, reduce, reading, sent, repeatable=bool(options.get("key")))
+        Path(folder, parcel.NAME).write_bytes(application)
         given["send"] = [Path(folder, parcel.NAME), *sent]
         task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
-    _sent[task.id], _working[task.id] = classes, working
+    with sending.lock:
+        if check:
+            caller.leave_fork(work, application)
+        _classes[task.id], _callers[task.id] = contents.classes, caller
+        for old in [known for known in _callers.values() if known.fork][:-MOST_FORKS]:
+            old.release()
     if "input_task" not in options and task.status()["total"] == 1:
         return MapTask(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk")}

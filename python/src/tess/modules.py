@@ -9,10 +9,9 @@ import site
 import sys
 import sysconfig
 import threading
-from collections import ChainMap
 from collections.abc import Iterator, Sequence
 from importlib.abc import Loader, MetaPathFinder
-from importlib.machinery import ModuleSpec
+from importlib.machinery import ModuleSpec, SourceFileLoader
 from pathlib import Path
 from types import CodeType, ModuleType
 from typing import NamedTuple
@@ -25,14 +24,15 @@ class Source(NamedTuple):
     """An own module. A folder with no __init__.py has no file."""
 
     file: str | None
-    real_file: str
     text: str
     is_package: bool
-    imported: bool
-    """Whether the caller had imported it, so that its globals are sent too."""
+    imported: bool  # whether the caller had imported it, so that its globals are sent too
 
     def code(self) -> CodeType:
         return compile(self.text, self.file or "", "exec", dont_inherit=True)
+
+    def is_in(self, file: Path) -> bool:
+        return file.is_file() and _text(file) == self.text
 
 
 @functools.cache
@@ -102,7 +102,7 @@ def find_source(name: str) -> Source | None:
     if not is_own(name, file, folders):
         return None
     text = _text(Path(file)) if file and os.path.isfile(file) else ""
-    return Source(file, os.path.realpath(file) if file else "", text, bool(folders), name in sys.modules)
+    return Source(file, text, bool(folders), name in sys.modules)
 
 
 def imports(code: CodeType, package: str) -> Iterator[str]:
@@ -130,62 +130,54 @@ def mentions(code: CodeType) -> Iterator[tuple[str, bool]]:
             yield from mentions(constant)
 
 
-class _Reordering(ChainMap[str, object]):
-    """A module's globals while it is imported. A joined text that differs only in order becomes the caller's."""
-
-    theirs: dict[str, str]
-
-    def __setitem__(self, name: str, value: object) -> None:
-        is_reordered = type(value) is str and name in self.theirs and sorted(value) == sorted(self.theirs[name])
-        super().__setitem__(name, self.theirs[name] if is_reordered else value)
-
-
 class Importer(MetaPathFinder, Loader):
     """Imports the own modules in a job, before any installed one of the same name."""
 
-    def __init__(self, sources: dict[str, Source], joined: dict[str, dict[str, str]]) -> None:
+    def __init__(self, sources: dict[str, Source]) -> None:
         self._sources = sources
-        self._joined = joined
         self.stopped: dict[str, tuple[int, BaseException]] = {}
         """By module, the line at which its import raised, and what."""
-        self.copies = {name: copy for name in sources if (copy := self._copy(name))}
 
     def _places(self, name: str) -> list[str]:
         return [os.path.join(entry, *name.split(".")) for entry in sys.path]
 
-    def _copy(self, name: str) -> str | None:
+    def copy(self, name: str) -> Path | None:
         """Find a module that was sent, or is in the software, and so has its data files beside it."""
         source = self._sources[name]
-        files = (
-            Path(place, "__init__.py") if source.is_package else Path(place + ".py") for place in self._places(name)
-        )
-        return next((str(file) for file in files if file.is_file() and _text(file) == source.text), None)
+        files = (Path(place + ("/__init__.py" if source.is_package else ".py")) for place in self._places(name))
+        return next(filter(source.is_in, files), None)
+
+    def origin(self, name: str) -> str | None:
+        file = self._sources[name].file
+        return file if not file or os.path.exists(file) else str(self.copy(name) or file)
 
     def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
         if name not in self._sources:
             return None
-        source, places = self._sources[name], self._places(name)
-        spec = ModuleSpec(name, self, origin=self.copies.get(name, source.file), is_package=source.is_package)
+        source, origin = self._sources[name], self.origin(name)
+        spec = ModuleSpec(name, self, origin=origin, is_package=source.is_package)
         spec.has_location = source.file is not None
         if source.is_package:  # its compiled parts may be in the software, or have been sent
+            places = [*map(os.path.dirname, filter(None, [origin])), *self._places(name)]
             spec.submodule_search_locations = [place for place in places if os.path.isdir(place)]
         return spec
+
+    def get_resource_reader(self, name: str) -> object:
+        return SourceFileLoader(name, sys.modules[name].__file__ or "").get_resource_reader(name)
+
+    def get_data(self, path: str) -> bytes:
+        return Path(path).read_bytes()
 
     def exec_module(self, module: ModuleType) -> None:
         source = self._sources[module.__name__]
         if source.file:
             linecache.cache[source.file] = (0, None, source.text.splitlines(keepends=True), source.file)
-        names = _Reordering(vars(module))
-        names.theirs = self._joined.get(module.__name__, {})
         try:
-            exec(source.code(), vars(module), names if names.theirs else None)
+            exec(source.code(), vars(module))
         except (Exception, SystemExit) as error:
             if not source.imported:
                 raise
             trace = error.__traceback__ and error.__traceback__.tb_next
             self.stopped[module.__name__] = trace.tb_lineno if trace else 0, error
             # As when it reads a file at home. Every value that it made there is sent all the same.
-            print(
-                f"tess: {module.__name__} has the caller's globals, but its import here stopped at {error!r}",
-                file=sys.stderr,
-            )
+            print(f"tess: {module.__name__} has the caller's globals; its import stopped at {error!r}", file=sys.stderr)

@@ -1,5 +1,6 @@
 """The one file that tess.map sends: a zip application with the user's functions, this package and cloudpickle."""
 
+import io
 import linecache
 import marshal
 import pickle
@@ -33,35 +34,41 @@ class Reading(NamedTuple):
     tree: str
     columns: list[str] | None
     chunk_size: int | str
+    starts_small: bool = False  # whether a process cuts an early range short, to send it home
 
 
-def write(
-    folder: Path,
-    fn: Callable[..., Any],
-    reduce: Callable[..., Any],
-    reading: Reading,
-    send: list[str],
-    repeatable: bool,
-) -> dict[str, type]:
-    """Write the application, and return the classes that are in it. See sending.dumps."""
+class Work(NamedTuple):
+    fn: Callable[..., Any]
+    reduce: Callable[[Any, Any], Any] | None
+    setup: Callable[[], object] | None
+    reading: Reading
+    check: bool
+
+    def call(self, events: Any) -> Any:
+        """Jobs and witnesses both call the function through this."""
+        return self.fn(events)
+
+
+def write(work: Work, send: list[str], repeatable: bool) -> tuple[bytes, Any]:
+    """Return the application, and the sending.Sent that is in it."""
     import cloudpickle  # here, so that a program that only calls steps() does not need it
 
     from tess import sending
 
     try:
-        functions, classes = sending.dumps((fn, reduce, reading), send, repeatable)
+        sent = sending.dumps(work, send, repeatable, has_setup=work.setup is not None)
     except (pickle.PicklingError, TypeError) as error:
         raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
     # Tracebacks quote the files that the functions came from.
-    files = sorted({f.__code__.co_filename for f in (fn, reduce) if hasattr(f, "__code__")})
-    members = {"functions": functions, "sources": pickle.dumps({name: linecache.getlines(name) for name in files})}
+    files = sorted({f.__code__.co_filename for f in list[Any](work) if hasattr(f, "__code__")})
+    members = {"functions": sent.data, "sources": pickle.dumps({name: linecache.getlines(name) for name in files})}
     members["__main__.py"] = MAIN.format(version=sys.version_info[:2]).encode()
     for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
         members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
-    with zipfile.ZipFile(folder / NAME, "w") as archive:
+    with zipfile.ZipFile(out := io.BytesIO(), "w") as archive:
         for name, data in members.items():
             archive.writestr(zipfile.ZipInfo(name), data)
-    return classes
+    return out.getvalue(), sent
 
 
 def _compiled(source: Path) -> bytes:

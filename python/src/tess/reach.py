@@ -1,17 +1,20 @@
-"""What sent code may use, found from its byte code."""
+"""What sent code may use, found from its byte code, and what can be told of the rest without sending it."""
 
+import hashlib
+import inspect
+import re
 import sys
+from collections.abc import Container, Iterable, Iterator
 from dataclasses import dataclass, field
-from types import CodeType
+from itertools import islice
+from types import CodeType, ModuleType
 from typing import Any
 
-from tess import modules, written
+from tess import modules
 
 # Code that has one of these names may reach any global of its own module, or of one that it holds.
-_OWN_REFLECTION, _REFLECTION = (
-    {"globals", "eval", "exec"},
-    {"getattr", "hasattr", "vars", "dir", "getmembers", "__dict__"},
-)
+_OWN_REFLECTION = {"globals", "eval", "exec"}
+_REFLECTION = {"getattr", "hasattr", "vars", "dir", "getmembers", "__dict__"}
 
 
 @dataclass
@@ -20,7 +23,7 @@ class Reach:
 
     modules: set[str] = field(default_factory=set)
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
-    imports: set[str] = field(default_factory=set)  # those that it imports when it runs
+    files: set[str] = field(default_factory=set)  # from which its code was compiled
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
     texts: set[str] = field(default_factory=set)  # its literals
@@ -32,11 +35,11 @@ class Reach:
         for name in modules.imports(code, package):
             while name:
                 self.held.add(name)
-                self.imports.add(name)
                 name = name.rpartition(".")[0]
         mentions = set(modules.mentions(code))
-        texts = {text for text in written.literals(code) if type(text) is str}
+        texts = {text for text in literals(code) if type(text) is str}
         self.texts |= texts
+        self.files.add(code.co_filename)
         if mentions & {("modules", False), ("modules", True), ("import_module", False), ("import_module", True)}:
             self.held |= {text for text in texts if text in sys.modules}
             if ("__name__", True) in mentions or ("__module__", False) in mentions:
@@ -50,7 +53,7 @@ class Reach:
                 self.attributes.add(name)
 
     def note_texts(self, value: object) -> None:
-        self.texts.update(leaf for leaf in written.leaves(value) if type(leaf) is str)
+        self.texts.update(leaf for leaf in leaves(value) if type(leaf) is str)
 
     def add(self, other: "Reach") -> None:
         for name, found in vars(other).items():
@@ -87,3 +90,47 @@ def is_plain(value: Any, depth: int = 5) -> bool:
         items = [*value, *value.values()] if type(value) is dict else value
         return depth > 0 and all(is_plain(item, depth - 1) for item in items)
     return is_constant(value)
+
+
+def leaves(value: Any, depth: int = 10) -> Iterator[Any]:
+    if type(value) in (dict, list, set, frozenset, tuple) and depth > 0:
+        for item in [*value, *value.values()] if type(value) is dict else value:
+            yield from leaves(item, depth - 1)
+    else:
+        yield value.pattern if type(value) is re.Pattern else value
+
+
+def literals(code: CodeType) -> Iterator[object]:
+    for leaf in leaves(code.co_consts):
+        yield from literals(leaf) if type(leaf) is CodeType else [leaf]
+
+
+def digest(value: object, stand_ins: Iterable[tuple[str, str]] = ()) -> str:
+    """Return what stays the same in another process that has the same data, whatever the order of its sets."""
+    text = repr(vars(value) if type(value).__repr__ is object.__repr__ and hasattr(value, "__dict__") else value)
+    for here, there in stand_ins:
+        text = text.replace(here, there)
+    return hashlib.sha256(repr(sorted(re.findall(r"\w+|\S", re.sub(r" at 0x\w+", "", text)))).encode()).hexdigest()
+
+
+def look_up(module: str, name: str, own: Container[str]) -> object:
+    """Return the data that an own module has under a name with dots, or None."""
+    value: object = sys.modules[module]
+    for key in name.split("."):
+        is_foreign = isinstance(value, ModuleType) and value.__name__ not in own
+        value = None if is_foreign else inspect.getattr_static(value, key, None)
+    is_code = callable(value) or hasattr(type(value), "__get__") or hasattr(type(value), "__cpp_name__")
+    return None if is_code or isinstance(value, ModuleType) else value
+
+
+def as_written(source: modules.Source, items: Iterable[tuple[str, Any]]) -> Iterator[tuple[str, object]]:
+    """Yield the globals that are made of their source's literals, and so may travel though no code names them.
+
+    A hook that an import installs may read them. A password or a time that was read at home is never among them.
+    """
+    known = {None, True, False, *literals(source.code())}
+    for key, item in items:
+        found = list(islice(leaves(item), len(source.text) + 1))
+        is_simple = all(type(leaf) in (str, bytes, int, float, bool, type(None)) for leaf in found)
+        if len(found) <= len(source.text) and is_simple and known.issuperset(found):
+            yield key, item

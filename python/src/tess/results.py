@@ -1,19 +1,19 @@
 """Pickles what jobs return, and reads it without changing any class that the reader already has."""
 
 import functools
-import inspect
+import glob
 import io
 import json
 import pickle
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
 import cloudpickle
 
-from tess import modules, reducers, written
+from tess import modules, reach, reducers
 from tess.classes import is_maker
-from tess.lacking import Lack
+from tess.witness import Evidence
 
 
 class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
@@ -21,8 +21,7 @@ class _Writer(cloudpickle.Pickler):  # type: ignore[misc]
 
     def __init__(self, file: io.BytesIO) -> None:
         super().__init__(file)
-        self.apart: set[type] = set()
-        """The classes whose objects are made without their __new__."""
+        self.apart: set[type] = set()  # the classes whose objects are made without their __new__
 
     def reducer_override(self, value: Any) -> Any:
         kind: Any = type(value)
@@ -60,7 +59,7 @@ class _KeyChecker(_Writer):
         self._kinds = kinds
 
     def persistent_id(self, value: Any) -> None:
-        keys = written.leaves(list(value)) if issubclass(type(value), dict | set | frozenset) else []
+        keys = reach.leaves(list(value)) if issubclass(type(value), dict | set | frozenset) else []
         for kind in self._kinds.intersection(map(type, keys)):
             raise pickle.PicklingError(
                 f"the result has a {kind.__qualname__} as a key, and its copies would not be equal: "
@@ -68,15 +67,13 @@ class _KeyChecker(_Writer):
             )
 
 
-def dumps(value: object, lacks: Iterable[Lack] = ()) -> bytes:
-    """Return a pickle of the value. What the jobs lacked, if anything, follows it as another."""
+def dumps(value: object, evidence: Evidence | None = None) -> bytes:
+    """Return a pickle of the value. Two more follow for the evidence; release 0.6 wrote and reads the first."""
     (writer := _Writer(file := io.BytesIO())).dump(value)
-    if by_identity := {
-        kind for kind in writer.apart if inspect.getattr_static(kind, "__hash__") is vars(object)["__hash__"]
-    }:
+    if by_identity := {kind for kind in writer.apart if kind.__hash__ is vars(object)["__hash__"]}:
         _KeyChecker(by_identity).dump(value)
-    if lacks := sorted(lacks):
-        pickle.dump(json.dumps(lacks), file)  # one text, since a reader's memo goes on from the first pickle
+    for part in ("[]", evidence.dumps()) if evidence else ():
+        pickle.dump(part, file)  # each is one object, since a reader's memo goes on from the first pickle
     return file.getvalue()
 
 
@@ -89,12 +86,18 @@ class Reader(pickle.Unpickler):
         self._classes = classes
         self._new: list[type] = []
 
-    def lacks(self) -> set[Lack]:
+    def evidence(self) -> Evidence:
         """Return what follows the value, once that is loaded."""
-        try:
-            return set(map(tuple, json.loads(self.load())))
-        except EOFError:
-            return set()
+        found = Evidence()
+        with suppress(EOFError):
+            for path, inode, names in json.loads(self.load()):  # the paths and patterns that jobs of 0.6 did not find
+                if names <= 0 and inode in (0, -1):
+                    pattern = path if inode else glob.escape(path) + "/*" * (names == 0)
+                    found.lacks.add((pattern, frozenset(), 0))
+                elif inode == -2:
+                    found.gaps.add(f"a job caught this error: {path}")
+            found = Evidence.loads(self.load())
+        return found
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)

@@ -37,30 +37,10 @@ def _decimal(decimal: Any) -> Iterator[_Setting]:
         yield _Setting(signal.__name__, is_trapped, read, write)
 
 
-_ROOT_OPTIONS: dict[str, dict[str, object]] = {
-    "MinimizerOptions": {
-        "ErrorDef": 1.0,
-        "Tolerance": 0.01,
-        "Precision": -1.0,
-        "MaxFunctionCalls": 0,
-        "MaxIterations": 0,
-        "Strategy": 1,
-    },
-    "IntegratorOneDimOptions": {
-        "Integrator": "AdaptiveSingular",
-        "AbsTolerance": 1e-9,
-        "RelTolerance": 1e-9,
-        "WKSize": 1000,
-        "NPoints": 3,
-    },
-    "IntegratorMultiDimOptions": {
-        "Integrator": "ADAPTIVE",
-        "AbsTolerance": 0.0,
-        "RelTolerance": 1e-9,
-        "WKSize": 100000,
-        "NCalls": 100000,
-    },
-}
+_FITS = dict(ErrorDef=1.0, Tolerance=0.01, Precision=-1.0, MaxFunctionCalls=0, MaxIterations=0, Strategy=1)
+_ONE_DIM = dict(Integrator="AdaptiveSingular", AbsTolerance=1e-9, RelTolerance=1e-9, WKSize=1000, NPoints=3)
+_MULTI_DIM = dict(Integrator="ADAPTIVE", AbsTolerance=0.0, RelTolerance=1e-9, WKSize=100000, NCalls=100000)
+_ROOT_OPTIONS: dict[str, Any] = {"Minimizer": _FITS, "IntegratorOneDim": _ONE_DIM, "IntegratorMultiDim": _MULTI_DIM}
 
 
 def _root(root: Any) -> Iterator[_Setting]:
@@ -83,7 +63,9 @@ def _root(root: Any) -> Iterator[_Setting]:
     yield _Setting("Minimizer", ("Minuit2", "Migrad"), minimizer, lambda names: fits.SetDefaultMinimizer(*names))
     for kind, defaults in _ROOT_OPTIONS.items():
         for name, default in defaults.items():
-            read, write = (getattr(getattr(root.Math, kind), verb + name) for verb in ("Default", "SetDefault"))
+            read, write = (
+                getattr(getattr(root.Math, kind + "Options"), verb + name) for verb in ("Default", "SetDefault")
+            )
             yield _Setting(f"{kind}.{name}", default, functools.partial(option, read, default), write)
 
 

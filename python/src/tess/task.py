@@ -20,7 +20,7 @@ SUCCESS = r"^(Task \d+ is done|Fetched ).*(\n  .*)*"
 
 
 class TaskFailed(Error):
-    """A task ended with jobs that failed or were cancelled, it is held, or its jobs lacked a file."""
+    """A task ended with jobs that failed or were cancelled, it is held, or a result of tess.map may be wrong."""
 
     def __init__(self, summary: str, job: str | None = None, file: str | None = None, traceback: str = "") -> None:
         super().__init__(f"{summary}\n\nJob {job} ended with:\n{traceback}" if traceback else summary)
@@ -67,9 +67,10 @@ class Task:
                 raise self._explain(str(error)) from None
             raise
 
-    def get(self, folder: Word, *, partial: bool = False) -> dict[str, Any]:
+    def get(self, folder: Word, *, partial: bool = False, allow_equal_inputs: bool = False) -> dict[str, Any]:
         """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
-        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder), warn=SUCCESS)
+        given = flags({"partial": partial, "allow_equal_inputs": allow_equal_inputs})
+        run("get", *given, "--", str(self.final_id), os.fspath(folder), warn=SUCCESS)
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest
 
@@ -142,6 +143,7 @@ class Options(Inputs, total=False):
     each: Mapping[str, Iterable[object]]
     output: str | Sequence[str]
     stream: bool
+    whole_reads: bool
     slices: int
     entries: str
     stay_up: bool
@@ -232,6 +234,6 @@ def wait(task: Task | int, timeout: float | None = None) -> None:
     _task(task).wait(timeout)
 
 
-def get(task: Task | int, folder: Word, *, partial: bool = False) -> dict[str, Any]:
+def get(task: Task | int, folder: Word, *, partial: bool = False, allow_equal_inputs: bool = False) -> dict[str, Any]:
     """See Task.get."""
-    return _task(task).get(folder, partial=partial)
+    return _task(task).get(folder, partial=partial, allow_equal_inputs=allow_equal_inputs)

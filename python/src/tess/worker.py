@@ -2,83 +2,147 @@
 
 import functools
 import glob
+import itertools
 import linecache
 import os
 import pickle
+import re
 import sys
+import time
 import traceback
-from collections.abc import Callable, Iterable, Iterator
+import zlib
+from collections.abc import Iterable, Iterator
+from contextlib import suppress
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import parcel, receiving, results, view
-from tess.absent import Label
-from tess.lacking import Lack
+from tess import adding, forks, parcel, receiving, results, witness
 from tess.protocol import steps
+from tess.witness import Evidence
+
+_FIRST_CHUNK = "1 MB"
 
 
 def main() -> None:
-    sys.path.insert(1, os.getcwd())  # for modules that were sent
-    sys.excepthook = _report
-    if sys.argv[1] == "map":
-        _map()
+    sys.excepthook = functools.partial(_report, None)
+    verb, paths = sys.argv[1], [Path(path).absolute() for path in sys.argv[2:]]
+    if verb == "map":
+        _Mapper().serve()
+    elif verb == "repeat":
+        from tess.checking import repeat
+
+        got = _load(is_in_place=True)
+        run = repeat(got.value, got.classes, pickle.loads(paths[0].read_bytes()), witness.Watcher(got.own))
+        paths[0].write_bytes(pickle.dumps(run))
+    elif len(paths) == 2:
+        paths[0].write_bytes(paths[1].read_bytes())
     else:
-        _reduce(Path(sys.argv[2]).absolute(), [Path(part).absolute() for part in sys.argv[3:]])
+        _reduce(paths[0], paths[1:])
 
 
-def _report(_kind: object, error: BaseException, trace: TracebackType | None) -> None:
+def _load(is_in_place: bool = False) -> receiving.Received:
+    if not is_in_place:
+        sys.path[:1] = os.path.abspath(sys.path[0]), os.getcwd()  # the second for modules that were sent
+    got = receiving.loads(parcel.read("functions"), is_in_place)
+    sys.modules["__main__"].__spec__ = ModuleSpec(__name__, None)  # what a spawned process imports for the script
+    sys.excepthook = functools.partial(_report, got)
+    if got.value.setup:
+        got.value.setup()
+    return got
+
+
+def _report(got: receiving.Received | None, _kind: object, error: BaseException, trace: TracebackType | None) -> None:
     for name, lines in pickle.loads(parcel.read("sources")).items():
         linecache.cache[name] = (0, None, lines, name)
     theirs = trace  # starts after the last call from here
     while trace and trace.tb_next:
-        if trace.tb_frame.f_globals is globals():
+        if trace.tb_frame.f_globals.get("__name__") in (__name__, witness.__name__, parcel.__name__):
             theirs = trace.tb_next
         trace = trace.tb_next
-    for path in sorted({path for path, inode, _ in view.notes.lacks() if not inode})[:10]:
-        error.add_note(
-            f"The job looked for {path}, and cannot see it. If you have it, send it, and use its relative name."
-        )
-    for reason in sorted(Label.reasons)[:10] if isinstance(error, TypeError) else []:  # ROOT does not say what it got
-        error.add_note(reason)
+    said = {*re.split(r"[/'\" ]", str(error)), *(got.ledger.names if got else ())}
+    for path in sorted({path for path, found, _ in got.ledger.lacks() if not found}) if got else []:
+        if os.path.basename(path) in said:
+            error.add_note(f"The job looked for {path}, and cannot see it. If you have it, put it in send=.")
     traceback.print_exception(type(error), error, theirs)
     # The pilot gives the last line as the reason for the failure.
     if getattr(error, "__notes__", None) or "\n" in str(error):
         print(f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}", file=sys.stderr)
 
 
-def _map() -> None:
-    folder = Path.cwd()  # which the user's code may leave
-    (fn, reduce, reading), _ = receiving.loads(parcel.read("functions"))
-    reader = _Reader(reading)
-    for _, output, url, first, last in steps():
-        try:
-            _write(folder / output, reduce, (fn(events) for events in reader.chunks(url, int(first), int(last))))
-        except Exception:
-            print(f"In entries {first} to {last} of {unquote(url.rpartition('/')[2])}:", file=sys.stderr)
-            raise
+def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidence: Evidence) -> None:
+    rest = iter(values)
+    joined = [functools.reduce(got.value.reduce or adding.add, rest, first) for first in rest]
+    evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
+    output.write_bytes(results.dumps(joined, evidence))
 
 
 def _reduce(output: Path, parts: list[Path]) -> None:
-    if len(parts) == 1:
-        output.write_bytes(parts[0].read_bytes())
-    else:
-        (_, reduce, _), classes = receiving.loads(parcel.read("functions"))
-        lacks: set[Lack] = set()
+    got, evidence = _load(), Evidence()
 
-        def values() -> Iterator[Any]:
-            for part in parts:
-                yield from (reader := results.Reader(part.read_bytes(), classes)).load()
-                lacks.update(reader.lacks())
+    def values() -> Iterator[Any]:
+        for part in parts:
+            yield from (reader := results.Reader(part.read_bytes(), got.classes)).load()
+            evidence.add(reader.evidence())
 
-        _write(output, reduce, values(), lacks)
+    _write(output, got, values(), evidence)
 
 
-def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any], lacks: Iterable[Lack] = ()) -> None:
-    rest = iter(values)
-    joined = [functools.reduce(reduce, rest, first) for first in rest]
-    output.write_bytes(results.dumps(joined, {*lacks, *view.notes.lacks()}))
+class _Mapper:
+    def __init__(self) -> None:
+        self._folder = Path.cwd()  # which the process leaves for the caller's
+        self._got = _load()
+        self._work: parcel.Work = self._got.value
+        self._reader = _Reader(self._work.reading)
+        self._watcher = witness.Watcher(self._got.own) if self._work.check else None
+        self._longest, self._has_tried_shapes = 0, False
+
+    def serve(self) -> None:
+        for _, output, url, first, last in steps():
+            name, evidence = unquote(url.rpartition("/")[2]), Evidence()
+            try:
+                _write(self._folder / output, self._got, self._answers(url, int(first), int(last), evidence), evidence)
+            except Exception:
+                print(f"In entries {first} to {last} of {name}:", file=sys.stderr)
+                raise
+
+    def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[Any]:
+        for events in self._reader.chunks(url, first, last):
+            start, first, began = first, first + len(events), time.monotonic()
+            answer = self._watch(events, url, start, evidence) if self._watcher else self._work.call(events)
+            if first < last:  # the function may use the object again
+                answer = results.Reader(results.dumps(answer), self._got.classes).load()
+            if not self._work.reduce:
+                self._check_shapes(answer, events, time.monotonic() - began)
+            yield answer
+
+    def _watch(self, events: Any, url: str, first: int, evidence: Evidence) -> Any:
+        assert self._watcher
+        count, size, began, randomness = len(events), events.nbytes, time.monotonic(), witness.randomness()
+        is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
+        given = pickle.dumps(events) if is_longer else None  # before the function can change them
+        answer, reached, probes = self._watcher.call(lambda: self._work.call(events))
+        evidence.reached |= self._watcher.reached
+        if given or (reached and size <= witness.LARGE):
+            about = results.dumps(answer), reached, probes, time.monotonic() - began, randomness, witness.machine()
+            where = f"entries {first} to {first + count} of {unquote(url.rpartition('/')[2])}"
+            given = zlib.compress(given or pickle.dumps(self._reader.read(first, first + count)), 1)
+            evidence.add(Evidence(witnesses=[witness.Witness(where, count, given, *about)]))
+            self._longest = max(self._longest, count)
+        return answer
+
+    def _check_shapes(self, answer: Any, events: Any, seconds: float) -> None:
+        """Refuse an array whose shape follows the range's. Equal ranges would hide that, so a fork tries another."""
+        if (shapes := dict(adding.shapes(answer))) and not self._has_tried_shapes:
+            self._has_tried_shapes = True
+            fewer = events[: min(len(events) // 2, 101)] if len(events) > 1 else events[[0, 0]]
+            other: Any = {way: None for way, shape in shapes.items() if type(shape) is tuple and len(events) in shape}
+            with suppress(forks.Failed):
+                other = forks.run(lambda: dict(adding.shapes(self._work.call(fewer))), 2 + 2 * seconds)
+            for where in (where for where in shapes if other.get(where, shapes[where]) != shapes[where]):
+                adding.refuse_per_event(where)
 
 
 class _Reader:
@@ -94,7 +158,7 @@ class _Reader:
         self._chosen: dict[str, list[str]] = {}
         self._url = ""
         self._tree: Any = None
-        self._chunk = 0
+        self._chunk, self._starts_small = 0, reading.starts_small
 
     def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
         """Yield exactly the entries from first up to last, or fail."""
@@ -102,28 +166,34 @@ class _Reader:
             return
         if url != self._url:
             self._turn_to(url)
-        given = 0
-        for events in self._read(first, last):
+        cut = min(first + min(self._entries_for(_FIRST_CHUNK), self._chunk), last) if self._starts_small else first
+        self._starts_small, given = self._starts_small and cut == last, 0
+        for events in itertools.chain(self._read(first, cut), self._read(cut, last)):
             given += len(events)
             yield events
         if given != last - first:
             raise ValueError(f"uproot read {given} entries of {self._reading.tree}, where the range has {last - first}")
 
+    def read(self, first: int, last: int) -> Any:
+        return self._tree.arrays(entry_start=first, entry_stop=last, **self._chosen)
+
     def _read(self, first: int, last: int) -> Iterator[Any]:
-        if self._tree.classname != "ROOT::RNTuple":
+        if self._tree.classname != "ROOT::RNTuple" and first < last:
             yield from self._tree.iterate(entry_start=first, entry_stop=last, step_size=self._chunk, **self._chosen)
             return
-        # An RNTuple's own iterate, in uproot 5.7, reads past entry_stop.
-        for start in range(first, last, self._chunk):
-            yield self._tree.arrays(entry_start=start, entry_stop=min(start + self._chunk, last), **self._chosen)
+        for start in range(first, last, self._chunk):  # an RNTuple's own iterate, in uproot 5.7, reads past entry_stop
+            yield self.read(start, min(start + self._chunk, last))
+
+    def _entries_for(self, size: int | str) -> int:
+        return size if isinstance(size, int) else max(int(self._tree.num_entries_for(size, **self._chosen)), 1)
 
     def _turn_to(self, url: str) -> None:
-        name, columns, size = self._reading
+        name, columns, size, _ = self._reading
         if self._tree is not None:
             self._tree.file.close()
         self._url, self._tree = url, self._open({url: name})
         self._chosen = {"filter_name": [self._filter(column) for column in columns]} if columns else {}
-        self._chunk = size if isinstance(size, int) else max(self._tree.num_entries_for(size, **self._chosen), 1)
+        self._chunk = self._entries_for(size)
 
     def _filter(self, column: str) -> str:
         """Return what selects a column, or fail if that would give the function no field."""
@@ -137,7 +207,10 @@ class _Reader:
                 return chosen
             if column in tree:
                 members = ", ".join(tree[column].keys(full_paths=False)[:10])
-                raise KeyError(
-                    f"the column {column} of {self._reading.tree} is split: name its members, such as {members}"
-                )
+                raise KeyError(f"{self._reading.tree}'s column {column} is split: name its members, such as {members}")
         raise KeyError(f"{self._reading.tree} has no column {column}")
+
+
+if __name__ == "__mp_main__":  # a process that multiprocessing has spawned for the function
+    _load(is_in_place=True)
+    globals().update({name: item for name, item in vars(sys.modules["__main__"]).items() if name[:2] != "__"})

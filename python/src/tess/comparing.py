@@ -1,0 +1,133 @@
+"""Compares what a job has computed with what the caller has, leaving room for rounding."""
+
+import copyreg
+import enum
+import functools
+import json
+import math
+import operator
+import re
+import sys
+from collections.abc import Iterable, Iterator, Mapping, Set
+from contextlib import suppress
+from typing import Any, TypeAlias
+
+from tess.witness import Probes
+
+with suppress(ImportError):  # a caller may lack it, and then compares nothing
+    import numpy as np
+
+Flat: TypeAlias = dict[str, Any]
+"""A value's arrays of numbers and its texts, by the way to each."""
+
+TOLERANCE = 1e-5  # a sum of 32-bit numbers changes by less with its order
+_LOOKS = re.compile("[nN]ame|Title|Bits|UniqueID|Color|Style|Font|Size|Width|Offset|Length|Ndivisions|Buffer|Ref")
+
+
+def _leaves(value: Any, way: str, outer: tuple[int, ...]) -> Iterator[tuple[str, Any]]:
+    parts: Any = None
+    if id(value) in outer or isinstance(value, str | bytes | enum.Enum | None):
+        yield way, "..." if id(value) in outer else repr(value)
+    elif isinstance(value, type) or (callable(value) and hasattr(value, "__name__")):
+        yield way, value.__name__
+    elif isinstance(value, int | float | complex | np.generic | np.ndarray) and not np.ma.isMaskedArray(value):
+        array = np.asarray(value)
+        if array.dtype.names:
+            parts = {name: array[name] for name in array.dtype.names}
+        elif array.dtype.kind in "biufc":
+            yield way, array
+        elif isinstance(value, int) or array.dtype.kind != "O":
+            yield way, repr(array.tolist())
+        else:
+            parts = dict(enumerate(array.flat))
+    elif isinstance(value, Mapping):
+        parts = value
+    elif isinstance(value, Set):
+        parts = dict(enumerate(sorted(value, key=lambda item: repr(_rounded(item)))))
+    elif isinstance(value, list | tuple):
+        if all(type(item) in (int, float) for item in value) and (array := np.array(value)).dtype.kind != "O":
+            yield way, array
+        else:
+            parts = dict(enumerate(value))
+    elif np.ma.isMaskedArray(value) or type(value).__module__.startswith("awkward"):
+        yield from _leaves(value.tolist(), way, outer)
+    elif issubclass(type(value), getattr(sys.modules.get("boost_histogram"), "Histogram", ())):
+        names = [list(map(str, axis)) if not axis.traits.ordered else None for axis in value.axes]
+        bins = np.asarray(value.view(flow=True))  # whose categories come in the order in which they were filled
+        for i, labels in ((i, labels) for i, labels in enumerate(names) if labels):
+            bins = bins.take([*np.argsort(labels), *range(len(labels), bins.shape[i])], axis=i)
+        parts = {"axes": [sorted(n) if n else a.edges for n, a in zip(names, value.axes, strict=True)], "bins": bins}
+    elif type(value).__module__.startswith("pandas") and hasattr(value, "axes") and value.index.is_unique:
+        parts = value.to_dict()
+    elif hasattr(type(value), "__cpp_name__"):
+        kind = (root := sys.modules["ROOT"]).TClass.GetClass(type(value).__cpp_name__)
+        text = root.TBufferJSON.ConvertToJSON(value, kind)
+        parts = json.loads(f'{{"": {text}}}', object_hook=lambda o: {k: o[k] for k in o if not _LOOKS.search(k)})
+    else:
+        reduced = copyreg.dispatch_table.get(type(value), operator.methodcaller("__reduce_ex__", 4))(value)
+        for i, part in enumerate([reduced] if isinstance(reduced, str) else reduced[1:5]):
+            yield from _leaves(list(part) if isinstance(part, Iterator) else part, f"{way}.{i}", (*outer, id(value)))
+    for key, item in parts.items() if parts else ():
+        name = repr(key.item() if isinstance(key, np.generic) else key)
+        if isinstance(key, float | np.floating) or " at 0x" in name:
+            name = f"{key:.4g}" if isinstance(key, float | np.floating) else repr(_rounded(key))
+        yield from _leaves(item, f"{way}[{name}]", (*outer, id(value)))
+
+
+def _rounded(value: object) -> list[object]:
+    return [leaf if type(leaf) is str else [f"{x:.4g}" for x in leaf.flat] for _, leaf in _leaves(value, "", ())]
+
+
+def flatten(value: object) -> Flat:
+    flat: Flat = {}
+    for way, leaf in _leaves(value, "result", ()):
+        while way in flat:  # two keys look alike
+            way += "'"
+        flat[way] = leaf
+    return flat
+
+
+def _show(leaf: Any) -> str:
+    return "nothing" if leaf is None else leaf[:80] if type(leaf) is str else f"an array of shape {leaf.shape}"
+
+
+def difference(theirs: Flat, ours: Flat) -> str | None:
+    """Say where a job's value first differs from the caller's."""
+    for way in sorted(theirs.keys() | ours.keys()):
+        a, b = theirs.get(way), ours.get(way)
+        if type(a) is type(b) is np.ndarray and a.shape == b.shape:
+            same = a == b
+            if {a.dtype.kind, b.dtype.kind} & set("fc"):
+                noise = 1e-14 * np.abs(b[np.isfinite(b)].astype(complex)).max(initial=0)
+                same = np.isclose(a, b, rtol=TOLERANCE, atol=noise, equal_nan=True)
+            for at in map(tuple, np.argwhere(~np.atleast_1d(same))[:1].tolist()):
+                return f"{way}{list(at) if a.ndim else ''} is {a[at[: a.ndim]]} in the job, and {b[at[: a.ndim]]} here"
+        elif type(a) is not str or type(b) is not str or a != b:
+            return f"{way} is {_show(a)} in the job, and {_show(b)} here"
+    return None
+
+
+def is_near(theirs: Flat, ours: Flat) -> bool:
+    """Tell a difference that another processor may make, by rounding a few events across a cut or a bin's edge."""
+    apart = total = 0.0
+    for way in theirs.keys() & ours.keys():
+        with suppress(AttributeError):  # a text
+            a, b = (np.nan_to_num(side[way].astype(complex)).ravel() for side in (theirs, ours))
+            apart += np.abs(a - b).sum() if a.size == b.size else abs(np.abs(a).sum() - np.abs(b).sum())
+            total += np.abs(b).sum()
+    return apart <= 0.01 * total and len(theirs.keys() ^ ours.keys()) <= 0.01 * len(ours)
+
+
+def inner(theirs: Probes, ours: Probes, steady: Iterable[Probes] = ()) -> dict[tuple[str, str], str]:
+    """Return the values that differ, of functions that were given the same. None may vary in `steady`."""
+    close = functools.partial(math.isclose, rel_tol=1e-6)
+    found = {}
+    for function in sorted(theirs.keys() & ours.keys()):
+        (their_given, their_made), (given, made) = theirs[function], ours[function]
+        if all(close(size, their_given.get(name, -1)) for name, size in given.items()):
+            for name in sorted(made.keys() & their_made.keys()):
+                is_steady = all(other.get(function, ({}, {}))[1].get(name) == made[name] for other in steady)
+                if is_steady and not close(made[name], their_made[name]):
+                    sizes = f"{their_made[name]:.7g} in the job, and {made[name]:.7g} here"
+                    found[function, name] = f"in {function}, the numbers of {name} add up to {sizes}"
+    return found

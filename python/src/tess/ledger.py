@@ -1,0 +1,136 @@
+"""What a job looked for in vain, as the pilot's tracer records it. A result is refused if the caller has any of it.
+
+So the names come back with the result, and nothing about the caller's folders has to be uploaded.
+"""
+
+import glob
+import os
+import re
+import sys
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from typing import Any, TypeAlias
+
+from tess.places import Layout, is_within
+
+Lack: TypeAlias = tuple[str, frozenset[str], int]
+"""A pattern, the paths that it matched in the job, and for a folder's entries the folder's inode."""
+
+_STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
+_MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
+# Packages look for these whatever their caller does.
+_PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)|pyproject\.toml|setup\.cfg)(?=/|$)")
+
+
+class Ledger:
+    """The names of one process of a job, and of its children."""
+
+    def __init__(self, stand_ins: dict[str, str], layout: Layout, code: Iterable[str]) -> None:
+        """`code` has the user's source files, which warnings look for."""
+        self._file, self._offset = os.environ.get("TESS_LEDGER", ""), 0
+        self._stand_ins, self._working, self._start = stand_ins, layout.working, os.getcwd()
+        self.names, self._starts = set[str](), set[str]()
+        self._whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
+        self._whole += [path for path in layout.sent if os.path.exists(path)]
+        self.imported, self.kept = set[Lack](), set[Lack]()  # what the imports lacked, and those of it that count
+        self._records: set[tuple[str, str]] = set()
+        self._searched: set[str] = set()  # the folders that were listed to find a module or match a pattern
+        self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
+        self.lacks(forget=True)
+        sys.addaudithook(self._audit)
+        sys.meta_path.append(self)
+
+    def note(self, text: object) -> None:
+        """Take note of a user's text. Packages try many names, and those count only if the user has them too."""
+        if type(text) is str and len(text) < 4096 and ("/" in text or "." in text):
+            self.names.update(text.split("/"))
+            self._starts.update(filter(_MACHINES.match, re.split(r"[*?[{%]", text)[:1]))
+
+    def _read(self) -> None:
+        if self._file.startswith("/"):
+            with open(self._file, "rb") as file:
+                file.seek(self._offset)
+                *records, rest = file.read().split(b"\0")
+                self._offset = file.tell() - len(rest)
+            for record in map(os.fsdecode, records):
+                if record[0] == "!":
+                    self.gap = f"a job's names were not all traced: {record[1:]}"
+                elif record[0] != "F" and self._theirs(record[1:]):
+                    self._records.add((record[0], os.path.normpath(record[1:])))
+
+    def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
+        """The tracer sees that a folder is listed, but not for which of its names."""
+        if event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
+            self._records.add(("G", _pattern(event, arguments)))
+        elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
+            folder, caller = os.path.abspath(os.fsdecode(arguments[0] or ".")), sys._getframe(1)
+            asker = f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"
+            is_search = re.match(r"glob |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)", asker)
+            self._searched.add(folder) if is_search else self._records.add(("l", folder))
+
+    def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> None:
+        """Note a module that no other finder has."""
+        for folder in sys.path if path is None else path:
+            stem = os.path.join(os.path.abspath(folder), name.rpartition(".")[2])
+            self._records |= {("M", stem + ".py"), ("M", stem + "/__init__.py")}
+
+    def _at_home(self, path: str) -> str:
+        for here, there in self._stand_ins.items():
+            path = there + path.removeprefix(here) if is_within(path, [here]) else path
+        return path
+
+    def _theirs(self, path: str) -> str | None:
+        """Return the caller's path for one of the job's, unless a difference there says nothing about the result."""
+        path = self._at_home(os.path.normpath(path))
+        if is_within(path, self._whole) or path in ("", "/", "/tmp", "/var/tmp"):
+            return None
+        if _MACHINES.match(path) and not (self._working != "/" and is_within(path, [self._working])):
+            return path if path.startswith(tuple(self._starts)) else None
+        probed = _PROBED.search(path, len(os.path.commonpath([path, self._working]).rstrip("/")))
+        return path if not probed or probed[1] in self.names else None
+
+    def lacks(self, forget: bool = False) -> set[Lack]:
+        self._read()
+        records, searched = self._records.copy(), self._searched.copy()
+        try:
+            # ROOT and other Pythons list the working folder as they start.
+            return self.kept.union(self._judge(records, {*searched, self._start}))
+        finally:
+            os.path.exists("/tess-ledger-anew") if forget else None  # has the tracer record each name once more
+            self._read()  # what this itself has looked at
+            self._records, self._searched = set() if forget else records, searched
+
+    def _judge(self, records: set[tuple[str, str]], searched: set[str]) -> Iterator[Lack]:
+        made = {path for kind, path in records if kind == "W"}  # a run at home may have left the like there
+        for kind, path in records:
+            if kind == "W" or not (theirs := self._theirs(path)):
+                continue
+            if kind == "M" and path not in made and theirs.count("/") > 1 and not os.path.exists(path):
+                yield glob.escape(theirs), frozenset(), 0
+            elif kind == "G":
+                yield theirs, frozenset(self._at_home(os.path.normpath(p)) for p in glob.glob(path, recursive=True)), 0
+            elif (kind == "l" or (kind == "L" and path not in searched)) and path not in made:
+                with suppress(OSError):
+                    found = frozenset(os.path.join(theirs, name) for name in os.listdir(path))
+                    yield os.path.join(glob.escape(theirs), "*"), found, os.stat(path).st_ino
+
+
+def _pattern(event: str, arguments: tuple[Any, ...]) -> str:
+    """Return the whole pattern of an audit event, as glob.glob takes it with `recursive`."""
+    if event == "glob.glob/2":
+        pattern, recursive, folder, _ = arguments
+        pattern = os.fsdecode(pattern) if recursive else re.sub(r"\*+", "*", os.fsdecode(pattern))
+    else:
+        folder, pattern = arguments[0], ("**/" if event.endswith("rglob") else "") + str(arguments[1])
+    return os.path.normpath(os.path.join(glob.escape(os.path.abspath(os.fsdecode(folder or "."))), pattern))
+
+
+def unseen(lacks: Iterable[Lack]) -> Iterator[str]:
+    """At home, yield the paths that a job lacked and that are here."""
+    for pattern, found, inode in sorted(lacks, key=lambda lack: lack[0]):
+        with suppress(OSError, ValueError):
+            if inode and os.stat(os.path.dirname(pattern)).st_ino == inode:
+                continue  # the job saw this very folder, which may have grown since
+        for path in sorted(map(os.path.normpath, glob.glob(pattern, recursive=True))):
+            if path not in found and os.path.exists(path) and not is_within(path, _STATE) and "__pycache__" not in path:
+                yield path

@@ -1,0 +1,177 @@
+"""The ranges that a job sends home with their answers: a small one, and each that reaches new code."""
+
+import atexit
+import dis
+import functools
+import math
+import os
+import pickle
+import platform
+import random
+import sys
+import time
+import zlib
+from collections.abc import Callable, Container
+from contextlib import suppress
+from dataclasses import dataclass, field
+from types import CodeType, FrameType
+from typing import Any, NamedTuple, TypeAlias
+
+from tess.ledger import Lack
+
+SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
+_TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
+_TRACED_SECONDS = 2  # in Python 3.11, which can only watch code by slowing it down
+
+Probes: TypeAlias = dict[str, tuple[dict[str, float], dict[str, float]]]
+"""By own function and the texts given to it, the sizes of its arguments and other values as it first returned."""
+
+
+class Witness(NamedTuple):
+    where: str
+    entries: int
+    events: bytes
+    answer: bytes
+    reached: frozenset[int]
+    probes: Probes
+    seconds: float
+    randomness: list[Any]
+    machine: str
+
+
+@dataclass
+class Evidence:
+    """What follows a result, for the caller to check it by."""
+
+    lacks: set[Lack] = field(default_factory=set)
+    import_lacks: set[Lack] = field(default_factory=set)  # which count for less, since the caller's values are sent
+    reached: set[int] = field(default_factory=set)
+    witnesses: list[Witness] = field(default_factory=list)
+    gaps: set[str] = field(default_factory=set)
+
+    def add(self, other: "Evidence") -> None:
+        for name in ("lacks", "import_lacks", "reached", "gaps"):
+            getattr(self, name).update(getattr(other, name))
+        offered, self.witnesses = [*self.witnesses, *other.witnesses], []
+        longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)
+        for witness in offered:
+            is_new = witness is longest or witness.reached.difference(*(known.reached for known in self.witnesses))
+            size = sum(len(one.events) + len(one.answer) for one in (witness, *self.witnesses))
+            self.witnesses += [witness] if is_new and size <= _MOST_BYTES else []
+
+    def dumps(self) -> bytes:
+        """Results outlive releases, so this names none of the package's classes."""
+        return pickle.dumps(vars(self) | {"witnesses": [witness._asdict() for witness in self.witnesses]})
+
+    @classmethod
+    def loads(cls, data: bytes) -> "Evidence":
+        fields = pickle.loads(data)
+        return cls(**fields | {"witnesses": [Witness(**witness) for witness in fields["witnesses"]]})
+
+
+def machine() -> str:
+    """Return what decides how numbers are rounded."""
+    core = sys.modules.get("numpy._core._multiarray_umath") or sys.modules.get("numpy.core._multiarray_umath")
+    features = sorted(name for name, has in getattr(core, "__cpu_features__", {}).items() if has)
+    return repr([platform.machine(), os.confstr("CS_GNU_LIBC_VERSION"), sys.modules["numpy"].__version__, features])
+
+
+def randomness(states: list[Any] | None = None) -> list[Any]:
+    """Return the states of the generators that all code shares, after setting them if some are given."""
+    import numpy.random
+
+    if states:
+        random.setstate(states[0])
+        numpy.random.set_state(states[1])
+    return [random.getstate(), [getattr(part, "tolist", lambda p=part: p)() for part in numpy.random.get_state(True)]]
+
+
+def _size(value: Any, depth: int = 2) -> float:
+    """Return the sum of the sizes of a value's numbers. It changes neither with their order, nor much with rounding."""
+    numpy, awkward = sys.modules["numpy"], sys.modules["awkward"]
+    if type(value) in (list, tuple, dict):
+        items = value.values() if type(value) is dict else value
+        return sum(_size(item, depth - 1) for item in items) if depth and len(items) <= 1000 else 0
+    if issubclass(type(value), awkward.Array) and not value.fields:
+        value = awkward.to_numpy(awkward.flatten(value, axis=None))
+    if type(value) in (int, float, numpy.ndarray) or issubclass(type(value), numpy.number):
+        with numpy.errstate(all="ignore"):
+            if (array := numpy.asarray(value)).dtype.kind in "biuf":
+                return float(numpy.abs(array[numpy.isfinite(array)], dtype=float).sum())
+    return 0
+
+
+class Watcher:
+    """Notes which instructions of own code have run, and what each own function holds when it first returns."""
+
+    def __init__(self, own: Container[str]) -> None:
+        self.reached: set[int] = set()
+        self._own, self._seconds = own, 0.0
+        self._probes: Probes = {}
+        self._returned: set[CodeType] = set()
+        if sys.version_info >= (3, 12):
+            events, watch = sys.monitoring.events, sys.monitoring
+
+            def note(event: int, code: CodeType, offset: int, returned: object = None) -> object:
+                if event == events.PY_START and self._is_own(sys._getframe(1)):
+                    watch.set_local_events(_TOOL, code, events.INSTRUCTION | events.PY_RETURN)
+                elif event != events.PY_START:
+                    self._step(code, offset) if event == events.INSTRUCTION else self._end(sys._getframe(1), returned)
+                return watch.DISABLE  # so that each costs only once
+
+            watch.use_tool_id(_TOOL, "tess")
+            for event in (events.PY_START, events.INSTRUCTION, events.PY_RETURN):
+                watch.register_callback(_TOOL, event, functools.partial(note, event))
+                atexit.register(watch.register_callback, _TOOL, event, None)
+            watch.set_events(_TOOL, events.PY_START)
+
+    def _is_own(self, frame: FrameType) -> bool:
+        return frame.f_globals.get("__name__") in self._own
+
+    def _step(self, code: CodeType, offset: int) -> None:
+        self.reached.add(zlib.crc32(f"{code.co_qualname} {code.co_firstlineno} {len(code.co_code)} {offset}".encode()))
+
+    def _end(self, frame: FrameType, returned: object) -> None:
+        if (code := frame.f_code) in self._returned or code.co_name in ("<module>", "<genexpr>"):
+            return
+        self._returned.add(code)
+        steps = list(dis.get_instructions(code))
+        loops = [range(step.argval, step.offset) for step in steps if "JUMP_BACKWARD" in step.opname]
+        # What a loop leaves behind may depend on the order of a set.
+        stores = [s.argval for s in steps if "STORE" in s.opname and any(s.offset in loop for loop in loops)]
+        varying = {name for names in stores for name in (names if type(names) is tuple else [names])}
+        values, count = dict(frame.f_locals), code.co_argcount + code.co_kwonlyargcount
+        given = {name: values.pop(name, None) for name in code.co_varnames[:count]}
+        made = {name: item for name, item in values.items() if name not in varying} | {"the answer": returned}
+        with suppress(Exception):  # from an array that cannot be read
+            texts = ", ".join(repr(item) for item in given.values() if type(item) in (str, bool))
+            sizes = ({name: _size(item) for name, item in part.items()} for part in (given, made))
+            self._probes[f"{code.co_qualname}({texts})"] = next(sizes), next(sizes)
+
+    def _trace(self, frame: FrameType, event: str, returned: object) -> Any:
+        if event == "call" and not self._is_own(frame):
+            return None
+        if time.monotonic() > self._until:
+            return sys.settrace(None)
+        frame.f_trace_opcodes = True
+        self._end(frame, returned) if event == "return" else self._step(frame.f_code, frame.f_lasti)
+        return self._trace
+
+    def call(self, function: Callable[[], Any], afresh: bool = False) -> tuple[Any, frozenset[int], Probes]:
+        """Return a function's answer, and the instructions and probes that are new, or `afresh` all its probes."""
+        if afresh:
+            self._returned, self._seconds = set(), -math.inf
+            if sys.version_info >= (3, 12):
+                sys.monitoring.restart_events()
+        before, self._probes, start = self.reached.copy(), {}, time.monotonic()
+        self.reached.add(0)  # for the call itself, which may run no own code
+        self._until = start + _TRACED_SECONDS - self._seconds
+        if is_tracing := sys.version_info < (3, 12) and self._seconds < _TRACED_SECONDS:
+            sys.settrace(self._trace)
+        try:
+            answer = function()
+        finally:
+            if is_tracing:
+                sys.settrace(None)
+                self._seconds += time.monotonic() - start
+        return answer, frozenset(self.reached - before), self._probes
