@@ -12,7 +12,9 @@ import (
 )
 
 // repeats reports whether a flag collects all the values that it is given.
-func repeats(flag *pflag.Flag) bool { return flag.Value.Type() == "stringArray" }
+func repeats(flag *pflag.Flag) bool {
+	return flag.Value.Type() == "stringArray" || flag.Value.Type() == "stringSlice"
+}
 
 // guardFlags makes a single of every flag that does not repeat, in a command and those below it.
 func guardFlags(c *cobra.Command) {

@@ -20,6 +20,8 @@ func TestNoFlagIsDroppedOrReadAsOctal(t *testing.T) {
 		"dataset add --from-task 010":               "--from-task 10",
 		"submit --output a --output b --merge=c\td": "--output a --output b --merge c d",
 		"pilot --slots 1 --slots 010":               "--slots 10",
+		"admin restore --without a --without b":     "--without [a,b]",
+		"admin restore --store a:1 --store b:1":     "--store [a:1,b:1]",
 	} {
 		cmd, args, err := newRootCommand().Find(strings.Split(line, " "))
 		if err != nil {
