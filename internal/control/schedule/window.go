@@ -46,7 +46,7 @@ func (s *Scheduler) OpenTask(t Task) {
 // Reread has all of an open task's jobs read from the queue again.
 func (s *Scheduler) Reread(task uint64) {
 	t := s.tasks[task]
-	s.state.Postpone(s.state.Feed(t.Owner, t.Needs), state.Span{Task: t, From: 0, To: t.Jobs})
+	s.state.Postpone(s.state.Feed(t, t.Needs), state.Span{Task: t, From: 0, To: t.Jobs})
 }
 
 // HasWaiting reports whether an open task has units in the window, or jobs that have yet to be read.
@@ -131,7 +131,7 @@ func (s *Scheduler) fill() (more bool) {
 			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
 				continue
 			}
-			own := s.state.Feed(f.User, j.Needs)
+			own := s.state.Feed(sp.Task, j.Needs)
 			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && !own.Presses(sp.Task)
 			if crowded || len(own.Class.Shapes) == 0 {
 				s.state.Postpone(own, state.Span{Task: sp.Task, From: j.ID.Job, To: j.ID.Job + 1})
@@ -149,7 +149,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	if piece && !slices.Contains(spec.Needs.Tags, state.PiecesTag) {
 		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), state.PiecesTag)
 	}
-	f := g.Feed(t.Owner, spec.Needs)
+	f := g.Feed(t, spec.Needs)
 	g.Serial++
 	j := &state.Job{
 		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Inputs: make([]state.Input, len(spec.Inputs)),
@@ -213,6 +213,7 @@ func (s *Scheduler) admit(j *state.Job) {
 	j.Waiting, j.InWindow, j.InTask = true, int32(len(g.Window)), int32(len(t.Waiting))
 	g.Window, t.Waiting = append(g.Window, j), append(t.Waiting, j)
 	j.Sibling, s.jobs[number] = s.jobs[number], j
+	j.CountPriority(1)
 	j.Feed.Windowed++
 	j.Feed.Inputs += len(j.Inputs)
 	g.Requeue(j.Feed)
@@ -255,6 +256,7 @@ func (s *Scheduler) drop(j *state.Job) {
 		delete(s.jobs, number)
 	}
 	j.Sibling = nil
+	j.CountPriority(-1)
 	j.Feed.Windowed--
 	j.Feed.Inputs -= len(j.Inputs)
 	g.Requeue(j.Feed)

@@ -84,6 +84,11 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 		if j == nil {
 			return
 		}
+		r := p.Shape.Region
+		if m.Planned() && p.Reserved != j && j.Outranked() && j.Spots[r.Index].Lane.Seat.Board.Tier() < state.MobileTier {
+			m.PlaceIn(j, r) // it was posted before the job that outranks it came
+			continue
+		}
 		bind(j, p)
 	}
 }
@@ -167,7 +172,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 	wide := *q
 	wide.Free.Tags &^= state.NarrowBit
 	for t := state.CriticalTier; t <= state.MobileTier; t++ {
-		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
+		if j := r.Boards[t].First(&wide); j != nil && !j.Outranked() && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
 			return j
 		}
 	}

@@ -60,11 +60,13 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 			return state.PartialTier, float64(sp.Absent) / float64(len(j.Inputs))
 		}
 	}
-	if j.Express || j.Interrupted() || j.Merge() {
+	if j.Express && !j.Outranked() || j.Interrupted() || j.Merge() {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
 	switch {
+	case j.Outranked():
+		return state.MobileTier, rankAmongOwn(j, regret)
 	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
 		urgency := float64(j.Urgency)
 		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
@@ -77,14 +79,19 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.CriticalTier, float64(j.Task.ID)
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
-	case regret < -m.Weights.Yield && !m.Favoured(u):
+	case regret < -m.Weights.Yield && !m.Favoured(u) && !u.HasPriorities():
 		return state.SurplusTier, coarse(-regret)
 	}
 	t := state.AnchoredTier
 	if regret < m.Weights.Anchored {
 		t = state.MobileTier
 	}
-	return t, coarse(math.Log(j.TaskWork())/2 - 2*math.Asinh(regret))
+	return t, rankAmongOwn(j, regret)
+}
+
+// rankAmongOwn orders a user's jobs on a board that goes by fair share. One step of priority outweighs all else.
+func rankAmongOwn(j *state.Job, regret float64) float64 {
+	return coarse(math.Log(j.TaskWork())/2-2*math.Asinh(regret)) - 1000*float64(j.Task.Priority)
 }
 
 // scout reports whether j is one of the four of its task that run early, to show how long the others take.

@@ -30,6 +30,7 @@ type Task struct {
 	Needs       Needs  // what every one of its jobs needs at least
 	Streams     bool   // its jobs read only what they ask for
 	Saving      Saving // of those of its jobs that save
+	Priority    int    // among its user's tasks, highest first
 	Submitted   float64
 	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
 }

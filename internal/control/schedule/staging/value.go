@@ -20,12 +20,18 @@ func (t tally) value(f *state.File) float64 {
 	return 0
 }
 
+// outrankedBy is how many times less a job counts while its user has a waiting one of higher priority.
+const outrankedBy = 8
+
 // worth scales the plan's gain of a copy of j's inputs. The plan has no time in it: it is indifferent to when bytes cross,
 // but jobs are not, and least of all those that are long or ready nowhere.
 func (p *Stager) worth(j *state.Job) float64 {
 	worth := j.Work() * (1 + p.Weights.Late*min(p.Pressure(j), 2))
 	if j.Home == nil {
 		worth *= p.Weights.FirstCopy
+	}
+	if j.Outranked() {
+		worth /= outrankedBy
 	}
 	return worth
 }

@@ -299,6 +299,9 @@ const (
 	Unposted     Tier = -1
 )
 
+// Tier says which of its region's boards b is.
+func (b *board) Tier() Tier { return Tier(b.index) % Tiers }
+
 func (t Tier) byRankAlone() bool { return t == CriticalTier || t == SurplusTier }
 
 // Rerank moves j within the lane.

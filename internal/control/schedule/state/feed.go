@@ -8,7 +8,7 @@ import (
 	"example.org/tess/internal/control/schedule/spec"
 )
 
-// A feed is one user's jobs of one class. Those outside the window cost only their spans.
+// A feed is one user's jobs of one class and priority. Those outside the window cost only their spans.
 type feed struct {
 	User         *User
 	Class        *Class
@@ -21,6 +21,11 @@ type feed struct {
 	pos          int // in Grid.Feeds, or -1
 }
 
+type feedKey struct {
+	class    *Class
+	priority int
+}
+
 // Each class costs time at every match. Past exactFeeds of one user's, classes go by the first
 // coarseBits of their memory. A job still takes, and is checked for, all that it asks.
 const (
@@ -28,16 +33,17 @@ const (
 	coarseBits = 5
 )
 
-// Feed returns u's feed for some needs, and makes it if it is new.
-func (s *Grid) Feed(u *User, n spec.Needs) *feed {
-	if len(u.feeds) >= exactFeeds && u.feeds[s.classes[keyOf(n)]] == nil {
+// Feed returns the feed for those of t's jobs that have some needs, and makes it if it is new.
+func (s *Grid) Feed(t *Task, n spec.Needs) *feed {
+	u := t.Owner
+	if len(u.feeds) >= exactFeeds && u.feeds[feedKey{s.classes[keyOf(n)], t.Priority}] == nil {
 		n.Memory = s.coarse(n.Memory)
 	}
 	c := s.class(n)
-	f := u.feeds[c]
+	f := u.feeds[feedKey{c, t.Priority}]
 	if f == nil {
 		f = &feed{User: u, Class: c, pos: -1}
-		u.feeds[c] = f
+		u.feeds[feedKey{c, t.Priority}] = f
 		c.feeds = append(c.feeds, f)
 	}
 	return f

@@ -29,7 +29,8 @@ type User struct {
 	ShortUntil       float64 // when the short tasks that went first will have been paid for
 	Waiting          float64 // core-seconds in the window
 	LinkBytes        float64 // staged because jobs were due; they decay like used
-	feeds            map[*Class]*feed
+	priorities       priorities
+	feeds            map[feedKey]*feed
 	seats            []*Seat // by board index; nil where it never had a job
 	seated           []*Seat // the same, without the gaps
 }
@@ -45,7 +46,7 @@ func (s *Grid) User(name, group string) *User {
 		s.Serial++
 		u = &User{
 			Name: name, serial: s.Serial, priority: rand.NewPCG(s.Serial, 0).Uint64(),
-			Weight: 1, settled: s.Now, feeds: map[*Class]*feed{},
+			Weight: 1, settled: s.Now, feeds: map[feedKey]*feed{},
 		}
 		u.Capped = s.MostRunning(u) == 0
 		s.Users[name] = u
@@ -148,8 +149,8 @@ func (s *Grid) ReviewShares() {
 		if u.Tasks > 0 || u.Running > 0 {
 			return false
 		}
-		for c, f := range u.feeds {
-			c.feeds = Without(c.feeds, f)
+		for _, f := range u.feeds {
+			f.Class.feeds = Without(f.Class.feeds, f)
 		}
 		clear(u.feeds)
 		if u.Pilots > 0 || u.Used > s.Config.Lease/1000 {
