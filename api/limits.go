@@ -8,3 +8,6 @@ const CallHeader = "Tess-Call"
 
 // EpochHeader has an admin's change aborted unless the directory is at that epoch, so that a late copy of it undoes nothing.
 const EpochHeader = "Tess-Epoch"
+
+// MaxPriority bounds a task's priority, above and below zero.
+const MaxPriority = 100

@@ -50,6 +50,7 @@ type TaskSpec struct {
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                // NAME or NAME@VERSION; frozen to the latter
 	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                        // names that stay as they are in braces, though they look like placeholders
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
+	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -243,6 +244,13 @@ func (x *TaskSpec) GetHardTime() bool {
 		return x.HardTime
 	}
 	return false
+}
+
+func (x *TaskSpec) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type Sweep struct {
@@ -1350,8 +1358,9 @@ type TaskStatus struct {
 	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
 	RunningS       float64                `protobuf:"fixed64,60,opt,name=running_s,json=runningS,proto3" json:"running_s,omitempty"`                     // for how long its running attempts have run: the mean of a sample; only in ListTasks and Show
-	Unsaved        uint32                 `protobuf:"varint,61,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                        // running jobs and pieces whose saves are not being kept
-	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`          // left out of committed jobs, and once it is done, those of failed jobs too
+	Priority       int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
+	Unsaved        uint32                 `protobuf:"varint,61,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                               // running jobs and pieces whose saves are not being kept
+	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"` // left out of committed jobs, and once it is done, those of failed jobs too
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1522,6 +1531,13 @@ func (x *TaskStatus) GetCommittedWallS() float64 {
 func (x *TaskStatus) GetRunningS() float64 {
 	if x != nil {
 		return x.RunningS
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -2687,13 +2703,14 @@ func (x *WhyResponse) GetLines() []string {
 
 type ControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, retry or rm
+	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, priority, retry or rm
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`                                  // empty is the whole task
 	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                                            // a repeat changes nothing, and gets the first answer
 	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`                                        // retry: non-zero fields replace those of the task and of each job
 	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                                      // retry: replaces what was sent
 	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                              // retry: cancelled jobs too
+	Priority      int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                             // priority: the new one
 	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                                      // rm: even outputs that a dataset is made of
 	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`           // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
 	Intent        []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                     // any digest of what its sender asked for, by which Recall finds it
@@ -2780,6 +2797,13 @@ func (x *ControlRequest) GetCancelled() bool {
 		return x.Cancelled
 	}
 	return false
+}
+
+func (x *ControlRequest) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 func (x *ControlRequest) GetForce() bool {
@@ -4655,7 +4679,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd1\x05\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xed\x05\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -4683,7 +4707,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
 	"\x04text\x18< \x03(\tR\x04text\x12\x1b\n" +
-	"\thard_time\x18. \x01(\bR\bhardTime\"3\n" +
+	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
@@ -4784,7 +4809,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe8\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x84\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -4807,7 +4832,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
 	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
 	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12\x1b\n" +
-	"\trunning_s\x18< \x01(\x01R\brunningS\x12\x18\n" +
+	"\trunning_s\x18< \x01(\x01R\brunningS\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12\x18\n" +
 	"\aunsaved\x18= \x01(\rR\aunsaved\x12#\n" +
 	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"u\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
@@ -4917,7 +4943,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xee\x02\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\x8a\x03\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4925,7 +4951,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12$\n" +
 	"\x05needs\x18\x05 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12'\n" +
 	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x1c\n" +
-	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x14\n" +
+	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12\x14\n" +
 	"\x05force\x18) \x01(\bR\x05force\x12 \n" +
 	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
 	"\x06intent\x18Z \x01(\fR\x06intent\x12%\n" +

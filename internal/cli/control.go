@@ -16,6 +16,7 @@ func newControlCommands() []*cobra.Command {
 		newControlCommand("cancel", "Cancelled", "Cancel tasks or jobs; what has committed stays", nil),
 		newControlCommand("hold", "Held", "Hold tasks or jobs, stopping those that run, until they are released", nil),
 		newControlCommand("release", "Released", "Let held tasks or jobs run again", nil),
+		newPriorityCommand(),
 		newRetryCommand(),
 		newRemoveCommand(),
 	}

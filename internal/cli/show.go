@@ -109,6 +109,9 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.row("Checkpoint", path+" every "+humanSeconds(program.GetSaveEveryS()))
 	}
 	out.pair("Save signal", program.GetSaveSignal())
+	if s.GetPriority() != 0 {
+		out.row("Priority", s.GetPriority())
+	}
 	out.row("Needs", describeNeeds(spec.GetNeeds()))
 	out.pair("Sent", describeUpload(spec.GetBundle()))
 	out.pair("Image", describeUpload(spec.GetImage()))

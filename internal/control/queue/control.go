@@ -46,8 +46,11 @@ func (s *step) control(c *Control) (changed uint32, err error) {
 		return 0, notFound(c.GetTask())
 	}
 	chain := append([]uint64{c.GetTask()}, p.GetRetries()...)
-	if c.GetAction() == Control_ACTION_REMOVE {
+	switch c.GetAction() {
+	case Control_ACTION_REMOVE:
 		return s.remove(c, p, chain)
+	case Control_ACTION_PRIORITISE:
+		return s.prioritise(chain, c.GetPriority()), nil
 	}
 	for _, id := range chain {
 		t := s.open[id]

@@ -8,7 +8,7 @@ import (
 	"example.org/tess/api"
 )
 
-// A Task is what never changes about an open task. It is shared, and must not be modified.
+// A Task is what the dispatcher needs of an open task. It is shared, and must not be modified: a new priority makes a new one.
 type Task struct {
 	ID     uint64
 	User   string
@@ -21,6 +21,7 @@ type Task struct {
 	Checkpoints bool
 	SaveEveryS  float64
 	Submitted   time.Time
+	Priority    int
 }
 
 // A Kind says what a Change is about.
@@ -28,7 +29,7 @@ type Kind uint8
 
 // The kinds of change.
 const (
-	// TaskRunnable: the task was submitted or released. Forget its waiting jobs, and read them from job 0.
+	// TaskRunnable: the task was submitted, released or given a priority. Forget its waiting jobs, and read them from job 0.
 	TaskRunnable Kind = iota + 1
 	// TaskStopped: it was held or cancelled, and none of its jobs waits. Attempts that stop get their own changes.
 	TaskStopped

@@ -32,6 +32,7 @@ const (
 	Control_ACTION_HOLD        Control_Action = 2
 	Control_ACTION_RELEASE     Control_Action = 3
 	Control_ACTION_REMOVE      Control_Action = 4
+	Control_ACTION_PRIORITISE  Control_Action = 5
 )
 
 // Enum value maps for Control_Action.
@@ -42,6 +43,7 @@ var (
 		2: "ACTION_HOLD",
 		3: "ACTION_RELEASE",
 		4: "ACTION_REMOVE",
+		5: "ACTION_PRIORITISE",
 	}
 	Control_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED": 0,
@@ -49,6 +51,7 @@ var (
 		"ACTION_HOLD":        2,
 		"ACTION_RELEASE":     3,
 		"ACTION_REMOVE":      4,
+		"ACTION_PRIORITISE":  5,
 	}
 )
 
@@ -1563,6 +1566,7 @@ type Info struct {
 	HiddenFrom      []string               `protobuf:"bytes,70,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`                                                                                         // of a merge: those of its groups that may not see its source
 	Intent          []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                                                                   // as in Keyed
 	StrictPlan      bool                   `protobuf:"varint,96,opt,name=strict_plan,json=strictPlan,proto3" json:"strict_plan,omitempty"`                                                                                        // of an unplanned task: it was accepted under the rules for logs and braces that came with Safeguards
+	Priority        int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                                                                                           // at first. The spec's counts for nothing, since an older leader passes that on unread.
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1821,6 +1825,13 @@ func (x *Info) GetStrictPlan() bool {
 	return false
 }
 
+func (x *Info) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1856,6 +1867,7 @@ type Progress struct {
 	Skipped         uint32                 `protobuf:"varint,44,opt,name=skipped,proto3" json:"skipped,omitempty"`                            // steps that its committed jobs left out
 	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`                                // jobs that it gained when it started
 	StrandedAge     int64                  `protobuf:"varint,90,opt,name=stranded_age,json=strandedAge,proto3" json:"stranded_age,omitempty"` // while it awaits others: since when every sweep has found it held, or 0
+	Priority        int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2110,6 +2122,13 @@ func (x *Progress) GetAdded() uint32 {
 func (x *Progress) GetStrandedAge() int64 {
 	if x != nil {
 		return x.StrandedAge
+	}
+	return 0
+}
+
+func (x *Progress) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
 	}
 	return 0
 }
@@ -2445,6 +2464,7 @@ type Control struct {
 	SettlesRules  bool                   `protobuf:"varint,80,opt,name=settles_rules,json=settlesRules,proto3" json:"settles_rules,omitempty"` // a release of a task that is held with UnknownRules gives it today's rules
 	Lasting       bool                   `protobuf:"varint,81,opt,name=lasting,proto3" json:"lasting,omitempty"`                               // a hold outlasts a job's wait and the grid's own holds, until a release; a removal keeps the keys of earlier actions
 	LeavesMark    bool                   `protobuf:"varint,82,opt,name=leaves_mark,json=leavesMark,proto3" json:"leaves_mark,omitempty"`       // a removal notes that the task and its retries once existed
+	Priority      int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2540,6 +2560,13 @@ func (x *Control) GetLeavesMark() bool {
 		return x.LeavesMark
 	}
 	return false
+}
+
+func (x *Control) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
 }
 
 type Reserve struct {
@@ -4143,7 +4170,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\b\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -4181,10 +4208,11 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"hiddenFrom\x12\x16\n" +
 	"\x06intent\x18Z \x01(\fR\x06intent\x12\x1f\n" +
 	"\vstrict_plan\x18` \x01(\bR\n" +
-	"strictPlan\x1aA\n" +
+	"strictPlan\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xaa\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\a\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -4219,7 +4247,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x10reruns_cancelled\x18+ \x01(\rR\x0frerunsCancelled\x12\x18\n" +
 	"\askipped\x18, \x01(\rR\askipped\x12\x14\n" +
 	"\x05added\x18- \x01(\rR\x05added\x12!\n" +
-	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\"P\n" +
+	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xf5\x04\n" +
@@ -4253,7 +4282,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xf3\x02\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xa7\x03\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4264,13 +4293,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\x12\x18\n" +
 	"\alasting\x18Q \x01(\bR\alasting\x12\x1f\n" +
 	"\vleaves_mark\x18R \x01(\bR\n" +
-	"leavesMark\"k\n" +
+	"leavesMark\x12\x1a\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\"\x82\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +
 	"\vACTION_HOLD\x10\x02\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x03\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x04\"w\n" +
+	"\rACTION_REMOVE\x10\x04\x12\x15\n" +
+	"\x11ACTION_PRIORITISE\x10\x05\"w\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +

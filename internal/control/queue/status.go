@@ -51,7 +51,7 @@ func (all *Statuses) Of(task uint64, first *Progress) (*api.TaskStatus, error) {
 func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {
 	s := standing{TaskStatus: &api.TaskStatus{
 		Task: task, Name: first.GetName(), User: first.GetUser(), Total: first.total(), SubmittedMs: first.GetSubmittedMs(),
-		FirstStartMs: first.GetFirstStartMs(), Retries: first.GetRetries(), RetryOf: first.GetRetryOf(),
+		FirstStartMs: first.GetFirstStartMs(), Retries: first.GetRetries(), RetryOf: first.GetRetryOf(), Priority: first.GetPriority(),
 	}}
 	stalled, maySkip := false, uint32(0)
 	for i, id := range append([]uint64{task}, first.GetRetries()...) {

@@ -213,7 +213,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	t := s.admit(id, info, &Progress{
 		Waiting: info.GetTotal(), SinceMs: s.now, SinceAge: s.age, TimerAge: s.age, Trusted: spec.GetNoHold(),
 		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(), SubmittedMs: s.now,
-		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(),
+		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(), Priority: info.GetPriority(),
 	})
 	if !spec.GetPrivate() {
 		t.progress.Readers = without(info.GetGroups(), info.GetHiddenFrom())

@@ -58,7 +58,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 		Task: &Task{
 			ID: id, User: info.GetUser(), Jobs: info.GetSpan(), Mixed: info.GetMixed(), Needs: spec.GetNeeds(),
 			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
-			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(),
+			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
 		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(),

@@ -20,10 +20,10 @@ const maxNamedJobs = 100_000
 func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
 	action, known := map[string]queue.Control_Action{
 		"cancel": queue.Control_ACTION_CANCEL, "hold": queue.Control_ACTION_HOLD, "release": queue.Control_ACTION_RELEASE,
-		"rm": queue.Control_ACTION_REMOVE, "retry": queue.Control_ACTION_UNSPECIFIED,
+		"rm": queue.Control_ACTION_REMOVE, "priority": queue.Control_ACTION_PRIORITISE, "retry": queue.Control_ACTION_UNSPECIFIED,
 	}[req.GetAction()]
 	if !known {
-		return nil, invalid("%.40q is not an action: use cancel, hold, release, retry or rm", req.GetAction())
+		return nil, invalid("%.40q is not an action: use cancel, hold, release, priority, retry or rm", req.GetAction())
 	}
 	if len(req.GetJobs()) > maxNamedJobs {
 		return nil, invalid("a request may name at most %d jobs", maxNamedJobs)
@@ -36,6 +36,15 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	c.Lasting = action != queue.Control_ACTION_CANCEL
 	c.LeavesMark = action == queue.Control_ACTION_REMOVE
 	c.SettlesRules = action == queue.Control_ACTION_RELEASE
+	if action == queue.Control_ACTION_PRIORITISE {
+		if len(req.GetJobs()) > 0 {
+			return nil, invalid("a priority is a whole task's")
+		}
+		if err := checkPriority(req.GetPriority(), svc.Known); err != nil {
+			return nil, err
+		}
+		c.Priority = req.GetPriority()
+	}
 	if action == queue.Control_ACTION_REMOVE {
 		unlock, err := svc.outputs.lock(ctx, req.GetTask())
 		if err != nil {
@@ -74,7 +83,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	if req.GetAction() == "retry" {
 		return svc.retry(ctx, req)
 	}
-	if action == queue.Control_ACTION_HOLD || action == queue.Control_ACTION_RELEASE { // a retry takes over the holds that it saw
+	if action != queue.Control_ACTION_CANCEL && action != queue.Control_ACTION_REMOVE { // a retry takes over the holds and the priority that it saw
 		var unlock func()
 		if ctx, _, unlock, err = svc.lockRetries(ctx, req.GetTask()); err != nil {
 			return nil, err

@@ -141,7 +141,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
-		if err := svc.hideMerge(r, t.info); err != nil {
+		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info, svc.Known)); err != nil {
 			return earlier, err
 		}
 		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
