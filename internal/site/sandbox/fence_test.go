@@ -136,24 +136,24 @@ func TestLocalSocketsAndDatagramsPassTheFence(t *testing.T) {
 	})
 }
 
-// A listener whose queue is full keeps a blocking connect waiting, while a timer interrupts that and the kernel starts it again.
-func TestAConnectThatSignalsInterruptIsMadeOnce(t *testing.T) {
+// A listener whose queue is full keeps a connect waiting. The caller is stopped, the connection is made, and the kernel then repeats the call.
+func TestAConnectThatASignalInterruptsIsMadeOnce(t *testing.T) {
 	barred, _ := mock(t, "127.0.0.1")
-	c := fenced(t, barred)
-	got := saidByPython(t, c, `
-import signal, socket, threading, time
-l = socket.socket(socket.AF_UNIX); l.bind("s"); l.listen(0)
-first, second = socket.socket(socket.AF_UNIX), socket.socket(socket.AF_UNIX)
-first.connect("s")
-def accept():
-    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM]); time.sleep(0.2); l.accept()
-threading.Thread(target=accept).start()
-signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, False)
-signal.setitimer(signal.ITIMER_REAL, 0.02, 0.02)
-second.connect("s")
-signal.setitimer(signal.ITIMER_REAL, 0)
-second.send(b"x"); print(l.accept()[0].recv(1))`)
-	if got != "b'x'" {
+	got := saidByPython(t, fenced(t, barred), `
+import os, signal, socket, time
+l, first, second = (socket.socket(socket.AF_UNIX) for _ in range(3))
+l.bind("s"); l.listen(0); first.connect("s")
+child = os.fork()
+if not child:
+    print(second.connect_ex("s")); os._exit(0)
+while open(f"/proc/{child}/stat").read().split()[2] != "S": pass
+time.sleep(0.1)
+os.kill(child, signal.SIGSTOP); os.waitpid(child, os.WUNTRACED)
+l.accept(); l.settimeout(1)
+try: kept = l.accept()
+except TimeoutError: pass # the fence had yet to take the call
+os.kill(child, signal.SIGCONT); os.wait()`)
+	if got != "0" {
 		t.Error(got)
 	}
 }
