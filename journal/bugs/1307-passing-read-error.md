@@ -12,6 +12,8 @@
 
 **Cost.** A file of 4 KiB for each sandbox, and one read from the disk each second and after each run. Not measured.
 
-**Still open.** An error that only the program's own read meets, as in a spell of under a second or at one weak sector that later reads well (`TestReadsThatFailOnlyBetweenTwoProbesSpoilARun`).
+**What it left.** An error that only the program's own read meets, as in a spell of under a second or at one weak sector that later reads well.
 No probe can close that: as with a [full disk](206-full-disk-short-output.md), the kernel tells only the caller, and the read leaves no trace.
 The kernel's own reports do not serve either: `FAN_FS_ERROR` needs `CAP_SYS_ADMIN`, and `syncfs` tells only of failed writes.
+
+**Since 0.7.** [Jobs are now traced](../tracing.md), so the failed read or open is seen (`TestAReadErrorThatOnlyTheProgramMeetsSpoilsARun`). A failed `stat` or `access` still is not: tracing those cost a ROOT job of 9 s from 4 to 15%.

@@ -13,7 +13,9 @@ Each sandbox's supervisor looks every 50 ms as well, since programs go on while 
 
 **Cost.** Runs that wrote nothing during the spell are lost too. A 16 KiB write for each step, and 20 `statfs` calls a second for each running program. Not measured.
 
-**Still open.** A spell between two looks passes, and so does a quota's if it lasts under 1 s or the pilot is paused throughout. Looking more often was tried: it catches the spell of 12 ms that first showed this, and only narrows the gap.
+**What it left.** A spell between two looks passes, and so does a quota's if it lasts under 1 s or the pilot is paused throughout. Looking more often was tried: it catches the spell of 12 ms that first showed this, and only narrows the gap.
 
 **Why no look can close it.** A write that fails changes nothing on the disk, so the files are those of a program that chose not to write. Only the call's result differs, and the kernel gives that to the caller alone.
 A seccomp filter runs before the call. To see results takes `ptrace` on every write, which would bar the job's own debuggers, and which many sites forbid. Room cannot be reserved for files that do not exist yet, except by a file system for each job, which needs root.
+
+**Since 0.7.** [Jobs are now traced](../tracing.md), so the failed write itself is seen (`TestAWriteThatFailsBetweenAnyTwoLooksSpoilsARun`). The polling, and its gap, are left for runs that cannot be.

@@ -8,4 +8,4 @@
 
 **Tried.** Keeping a lone process's save committed wrong sums (2081), and so did keeping it after only one signal (2204). The pilot cannot tell how many signals a program took, nor a whole save from a cut one, since both end with 85.
 
-**Open.** `known-issues/2203-signal-to-all-loses-saves.py`. Up to an interval is lost, and no try. A notice to the pilot alone, as from its lifetime or a cloud, loses nothing.
+**Fix.** [Jobs are now traced](../tracing.md). The signal is kept from them, and the pilot sends one of its own (`TestTheSaveThatAnswersASignalToEveryProcessIsKeptWhole`). An untraced job, or one that uses `sigwait` or `signalfd`, still loses up to an interval, and no try.

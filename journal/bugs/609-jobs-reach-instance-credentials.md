@@ -10,6 +10,4 @@
 
 **Attempts that failed,** on a documentation address in a private network. The pilot adding that rule itself: an ordinary account gets `Operation not permitted`, from a user namespace too. A network namespace for the job: it has only loopback, so jobs lose every server, and joining it to the host's takes root or a network stack in user space. By reading, seccomp cannot see an address, Landlock knows only ports, and the service's is 80. Without namespaces a job has the pilot's account and can do whatever that can, so no rule tells them apart. Not tried: a root pilot changing the routing of a machine that tess did not start, which would also bind its other users of `nobody`.
 
-**Test.** `TestAnInstanceStartsItsPilotOnlyOnceJobsAreKeptFromItsMetadata`. `known-issues/609-job-reaches-metadata.py`, on a mock, is expected to fail.
-
-**Cost.** The image needs iproute2, and jobs can no longer use the instance's role.
+**Since 0.7.** [The supervisor makes each connection](../metadata-fence.md), on any pilot that isolates its jobs, and the routing rule has gone (`TestAJobReachesNeitherTheMetadataServiceNorWhatIsBarred`).

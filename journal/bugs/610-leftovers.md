@@ -12,4 +12,4 @@
 
 **Cost.** Three small reads after each run. Not measured.
 
-**Still open.** Without namespaces System V objects are the machine's, and stay: once their maker has ended, nothing tells them from those of the account's other programs. `known-issues/610-segment-survives.py` is expected to fail.
+**Since 0.7.** [Jobs are now traced](../tracing.md), so without namespaces too the objects that a job has made are known, and removed (`TestOnlyTheSystemVObjectsThatAProgramMadeEndWithIt`).

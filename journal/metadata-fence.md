@@ -1,0 +1,28 @@
+# The supervisor connects for its programs
+
+## The problem
+
+Jobs share the machine's network, so on a cloud they could read its credentials (609). The `ec2` back end added a routing rule as root, which no other pilot had.
+
+## Options
+
+| | Verdict |
+|---|---|
+| A routing rule | Needs root. |
+| A network namespace, with a stack in user space | Needs `/dev/net/tun`, which the test machine refuses to ordinary accounts, and would copy every streamed byte. |
+| Landlock | Knows only ports, and the service's is 80. |
+| A locked filter on each new socket, which drops the service's replies | The first choice, since the kernel would do all the work. Linux 7.3 refuses `SO_ATTACH_FILTER` on a TCP socket to an ordinary account. |
+| Check the address, and let the call go on | Another thread can change the address, or put another socket at that number, after the check. |
+| **Copy the address, borrow the socket, and connect it** | Chosen. It needs Linux 5.6. |
+
+## What it takes to hold
+
+- No call is ever let through, not even for a local socket, since that could be swapped too. So the supervisor looks such a path up from the thread's root, and connects as the job's account. The peer sees process 1.
+- A signal ends the thread's wait, and the kernel repeats the call. The first attempt's result is kept for it, or a good connection would give `EISCONN`.
+- TCP Fast Open connects as it sends, so that flag is refused. On i386 the flag lies in memory, so there the supervisor sends too, but not control messages.
+- io_uring can connect. Where the kernel can restrict it for a process, it loses `connect` and the sends. Elsewhere it is refused whole, as in most containers, and programs fall back.
+- Port 53 stays open, since Google and Azure serve DNS at those addresses.
+
+A signal whose handler does not restart calls can still give `EINTR` to a non-blocking `connect`, in the moment before the supervisor has taken it. Its cost a connection was not measured.
+
+Every test uses mocks on loopback. The list of real addresses is only compared, and nothing has run on a cloud.
