@@ -15,3 +15,5 @@ A store that is down is removed only after the repair, which reads and verifies 
 `known-issues/104-large-store-is-not-read.py` shows what stays open, and is expected to fail.
 
 **Cost.** A passing check reads up to 1 GiB on each small store. A drain reads as much as it sends, and starts over if a store restarts; the stores that stay must be of this release. New optional fields in the protocol. Times are not measured.
+
+**Remedy.** With `settings.copies: 3` the output survives both faults: see [surplus copies](../surplus-copies.md#a-third-copy-104). `store.TestThreeCopiesAreMadeAtOnceAndKept` shows it.

@@ -8,10 +8,6 @@
 
 **Fix.** An emptied folder has the device and inode that it had with files in it, and a bare mount point has not. The origin remembers them, and `archive.Gone` compares them. This only excuses a copy: it fails no job and shortens no dataset.
 
-**Test.** `userapi.TestADeletedCopyIsNotWaitedForAndAnUnmountedOneIs`, `archive.TestAnEmptiedFolderIsToldFromAMountPoint`, `archive.TestRealXRootDClusterIsListedWholeOrNotAtAll`.
-
 **Cost.** A small file at the origin for each folder, and one more stat for a named file on XRootD. Not measured.
 
-**Still open.** A WebDAV server that tells no inodes lists the two alike, and to pass over its copy would let a rotten one name the hash. On XRootD only a file's own folder is remembered. In both cases the message says to mount the disk or remove the folder.
-
-**Test of that.** `known-issues/1466-emptied-mirror-folder-strands.py`, which is expected to fail.
+**Since.** The origin remembers no inodes or mount points. A folder that has had a file exists until `tess admin forget` says otherwise, on any kind of archive: see [absence](../absence.md). The wait names that command. `datasets.TestOnlyACopyThatIsShownOrSaidToBeDeletedIsNotWaitedFor` shows it.

@@ -8,8 +8,6 @@
 
 **Fix.** The origin remembers which folders were the top of a disk. No folder above one that is away can prove anything of the names under it.
 
-**Test.** `archive.TestADiskThatLeavesWithItsMountPointIsNotTakenForDeleted`.
-
 **Cost.** Two more look-ups for each folder above a listed one. After a disk is retired, reads of its files that no other origin can serve wait until its folder is made again, as the message says.
 
-**Still open.** Only a directory tells of its mount points. On a server, a disk that leaves with its mount point, beside other entries, answers as a deleted folder does.
+**Since.** The origin remembers no inodes or mount points. A folder that has had a file exists until `tess admin forget` says otherwise, on any kind of archive: see [absence](../absence.md). `datasets.TestOnlyACopyThatIsShownOrSaidToBeDeletedIsNotWaitedFor` shows it.

@@ -8,6 +8,6 @@
 
 **Fix.** The origin also keeps them as a tree. A walk lists one that is not there as an empty folder, so the add is refused as if the mount point had stayed.
 
-**Test.** `archive.TestAListingShowsWhereADiskHasLeftWithItsMountPoint`.
-
 **Cost.** A few more system calls for each listed folder. After a disk or a btrfs subvolume is removed for good, make its folder again and put a file in it: the next listing forgets the disk.
+
+**Since.** The origin remembers no inodes or mount points. A folder that has had a file exists until `tess admin forget` says otherwise, on any kind of archive: see [absence](../absence.md). `datasets.TestAFolderThatWasListedIsThereUntilAnAdminSaysOtherwise` shows it.

@@ -1,4 +1,4 @@
-# 2182: a disk that was moved or retired refuses each add of a folder above it (open)
+# 2182: a disk that was moved or retired refuses each add of a folder above it
 
 **Found by** an independent model tester of the fixes to storage and restore.
 
@@ -6,8 +6,6 @@
 
 **Cause.** Since the fix of 2026 the origin takes a mount point that is gone for a disk that is away.
 
-**Fix.** None. The origin remembers only the path, so it cannot tell a move from an absence, and a device's number may go to another disk. Undoing that fix would bring back a short dataset, which is worse than a refusal. `docs/storage.md` gives the way out.
+**Fix.** The refusal names one command, `tess admin forget`, which ends it: see [absence](../absence.md).
 
-**Test.** `known-issues/2182-moved-disk-refuses-add-for-good.py`.
-
-**Cost.** None.
+**Test.** `datasets.TestAFolderThatWasListedIsThereUntilAnAdminSaysOtherwise`.

@@ -15,3 +15,5 @@
 **Second fix.** The origin asks for the data servers when it starts and once a lease, and no longer only when it lists. `archive.TestRealXRootDServersAreRememberedBeforeAnyListing` shows it. It costs one `OPTIONS` request, and a few xroot requests a lease.
 
 **Still open.** A server that the manager dropped before the origin first started, or lost its disk. No fix is possible from the cluster's answers: a manager that has dropped one of two servers answers as one that only ever had the other. Refusing every cluster until an operator confirms its servers would stop each sound one at the upgrade. The operator can write the server into `data-servers`.
+
+**Remedy.** `dataset add --expect-files N` refuses the short dataset: see [absence](../absence.md#a-data-server-that-was-never-seen-302). `datasets.TestADatasetOfAnotherCountThanExpectedIsNotAdded` shows it.

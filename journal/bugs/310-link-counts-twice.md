@@ -16,4 +16,4 @@
 
 **Third fix.** Two files of one size that share an adler32, or with none their name, are refused if only a silent origin may have one of them. `userapi.TestAListWithTwinsNeedsTheOriginThatHasThem` shows it. Such a list must wait for that origin, or its drain.
 
-**Still open.** A link of another name, with no adler32, at an origin that does not answer or among over 20,000 files of one size. Any long list has equal sizes, so to refuse those would make every list need every origin. Links on a disk that is not mounted are not seen either. A server that tells no inodes answers for a link as it does for a copy with the same date, so nothing can tell the two apart.
+**Fourth fix.** It replaces the third, and its test. `get` compares the hashes of what a task has read, so links that no listing could see are found too: see [one file under two names](../equal-inputs.md). `userapi.TestResultsThatCountAFileTwiceAreFetchedOnlyOnRequest` shows it.

@@ -102,7 +102,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
 	found.policy = placement.Of(o.node.Directory())
-	state.Leader, state.Warnings = found.group.Leader, findWarnings(state.Nodes, found.policy)
+	state.Leader, state.Warnings = found.group.Leader, append(state.Warnings, findWarnings(state.Nodes, found.policy)...)
 	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil
 }
 

@@ -61,6 +61,7 @@ func TestTheUserWhoFillsTheStoresIsHeldAndOthersGoOn(t *testing.T) {
 		return g.status(large).GetCommitted() >= 25 && strings.Contains(why, "your jobs are held, since the stores have room for")
 	})
 	bob.writes(10, 1000, "--wait")
+	g.awaitCheck("the users who store the most are held (ann)")
 
 	noise := make([]byte, 4<<20)
 	must(rand.Read(noise))(t)

@@ -1,0 +1,27 @@
+# One file under two names
+
+## The problem
+
+A link makes a dataset count a file twice (310). Listings join names by inode, but that fails when the origin is down as a list is added, when the disk is not mounted, among over 20,000 files of one size,
+and on any server that tells no inodes. The client had grown a guess for the first case: it refused two files of one size with the same name or adler32. That refused sound lists, and missed links of another name.
+
+## The decision
+
+Every file has a BLAKE3 hash by the time that a job has read it. So the check moved to where results leave: `get` has the leader compare the hashes of the task's inputs within each dataset. Only files that share a size are looked up.
+The finding is part of the lineage, so a merge keeps it after its source and the dataset have been removed. The client's guess is deleted.
+
+| Option | Why, or why not |
+|---|---|
+| Fail the job that reads the second copy | It needs an index by hash in the log, and throws away a night that may be meant. Not built. |
+| Refuse any two equal files | Built first, and wrong: people copy one sample several times for a trial. It refused one of the project's own tests and one old case within minutes. |
+| Record at the add that all inodes differed | Free at `get`, but unknown for lists, for adds in parts and for every dataset of an earlier release. Not built. |
+| Ask the origins when hashes turn out equal | Kept. Copies with different inodes get a warning. Anything else is refused until `--allow-equal-inputs`. |
+
+An inode seen today says nothing of the day of the read, since a link may have been replaced by a copy. So each file must also have the stamps that the catalogue recorded for it.
+
+## Costs
+
+- `get` reads every job's plan once more. With 200,000 jobs whose files all have one size, which is the worst case, that took 1.5 s on an overloaded machine. `status`, `wait` and `show` do not pay it.
+- `get` now takes its status and lineage in one call and not two.
+- Copies are refused too while their origin is down, after they have been touched, on S3 and plain WebDAV, and past about 300,000 of them.
+- `logs` and `cat` do not check, and the dataset still lists both names.

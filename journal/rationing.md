@@ -1,0 +1,28 @@
+# Rationing the stores' last room
+
+## The problem
+
+`output_quota` has no default. In an independent model tester's run, one user's outputs filled the stores, and another's jobs of 1 kB did not start until the first ran `rm`.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| A default quota of the capacity over the users | With 4,000 users it stops sound work while the stores are empty. Not built. |
+| At 90%, hold the largest user, then the next | It needs a ranking and a pace for going down it. Not built. |
+| Pass a computed quota to the log's own check | The task is then held until its owner releases it, though room may come in a minute. Not built. |
+| A user may store a fixed multiple of what is free | Kept. Switches share their buffers so. The largest stop first with no ranking, and the room reaches zero only if new users keep coming. |
+
+The multiple was 9 at first. A lone user then stopped at 90%, just before the alarm that should bring the operator, and an old case that fills the stores to 93% hung. It is 19.
+
+## Getting it to stop in time
+
+A threshold alone overshoots by whatever is running, and by the age of the stores' reports.
+
+1. I capped the *running* jobs at half of what was left. Slots are refilled as jobs end, so with jobs of a few milliseconds the cap bounded nothing. On stores of 10 MB both runs filled them to the last 195 kB.
+2. The limit is now a number of jobs that may *end* before the next sweep, and what all users have committed in the last two report intervals is taken off the reported room. Just after a burst that holds a user a moment early.
+3. With each user allowed all that was left to them, three users together overran the room in the package's model. Those who are limited now divide it.
+
+Work that fits as a whole is never slowed. The size of a user's outputs is a running mean that is not stored, so the first wave of a new kind of job is not foreseen.
+
+In the tester's run the other user's 20 jobs now commit, with no operator. Each sweep looks once at every user's account, which I did not time.
