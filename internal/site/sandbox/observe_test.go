@@ -357,10 +357,12 @@ print(open("/dev/null").read() + "the end")`)
 }
 
 func TestAProgramHasTheLimitOnFilesAndTheSignalsOfAnyOther(t *testing.T) {
-	outside, err := exec.CommandContext(t.Context(), "sh", "-c", "ulimit -Sn").Output()
-	must(t, err)
+	var before syscall.Rlimit
+	must(t, syscall.Getrlimit(unix.RLIMIT_NOFILE, &before))
+	must(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 777, Max: before.Max}))
+	defer func() { must(t, syscall.Setrlimit(unix.RLIMIT_NOFILE, &before)) }()
 	bothModes(t, func(t *testing.T, c *Sandbox) {
-		if got, want := shell(t, c, "ulimit -Sn; exec grep -c '^Sig[BI].*0000000000000000' /proc/self/status"), string(outside)+"2"; got != want {
+		if got, want := shell(t, c, "ulimit -Sn; exec grep -c '^Sig[BI].*0000000000000000' /proc/self/status"), "777\n2"; got != want {
 			t.Errorf("got %q for %q", got, want)
 		}
 	})
