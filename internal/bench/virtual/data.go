@@ -244,7 +244,7 @@ func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done
 	var egress *float64
 	switch {
 	case lender != nil:
-		egress = &t.from.spare
+		egress, budget = &t.from.spare, min(budget, lender.serving.aside(w.step))
 	case origin != nil:
 		egress = &origin.budget
 	default:

@@ -71,6 +71,23 @@ func play(t *testing.T, s *night, o Options) *Result {
 	return r
 }
 
+// Region q has half of the slots and no data, and could draw on r's cache a hundred times as fast as that serves.
+func TestALenderSharesItsRateWithItsReaders(t *testing.T) {
+	t.Parallel()
+	s := ample()
+	s.Regions[0].CacheNodes[0].ServeBytesPerS, s.Origins[0].EgressBytesPerS = 1e8, 1
+	s.Regions = append(s.Regions, scenario.Region{Name: "q", OnlineAtStart: true, LinkBytesPerS: 1e10, CacheNodes: []scenario.CacheNode{{Name: "d", Bytes: 1e11}}})
+	s.Sites[1].Region = "q"
+	for _, f := range s.Files {
+		s.Warm = append(s.Warm, scenario.Warm{Region: "r", File: f.Name})
+	}
+	var lent float64
+	r := play(t, s, Options{oracle: func(w *world) { lent = max(lent, w.meter.Lent/(w.now+w.step)) }})
+	if lent == 0 || lent > 1e8 || r.FinishS < 20 {
+		t.Errorf("it lent up to %.3g bytes a second, and the night took %.1f s", lent, r.FinishS)
+	}
+}
+
 func TestOneRegionsPilotsCanBeHeardFirst(t *testing.T) {
 	t.Parallel()
 	s, present := ample(), map[int]bool{}

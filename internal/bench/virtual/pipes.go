@@ -1,6 +1,9 @@
 package virtual
 
-import "container/heap"
+import (
+	"container/heap"
+	"math"
+)
 
 // A pipe is a rate that its flows share equally, as TCP connections do: a site's link one way, a
 // region's way out, a cache's serving or a store's intake. One without a limit is nil.
@@ -85,6 +88,14 @@ func (p *pipe) run(budget float64) float64 {
 		}
 	}
 	return budget
+}
+
+// aside is what a transfer that is no flow may take of a pipe in one step: as much as one more flow would get.
+func (p *pipe) aside(step float64) float64 {
+	if p == nil {
+		return math.Inf(1)
+	}
+	return (p.rate*step - p.debt) / float64(p.live+1)
 }
 
 // throttle multiplies the rate of a pipe, which may have none.
