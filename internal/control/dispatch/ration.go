@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/ration"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/node"
@@ -16,7 +17,7 @@ import (
 type rations struct {
 	gauge ration.Gauge
 	room  ration.Room
-	jobs  map[string]int // that each user who is limited may run
+	jobs  map[string]int // that each user who is limited may run; nil until the room has been known
 }
 
 // sweepRations keeps the last limits while too few stores answer to tell their room.
@@ -26,6 +27,18 @@ func (r *reconciler) sweepRations(nodes []*api.NodeState) {
 		r.rations.jobs = r.rations.room.Share(r.Queue.Storers())
 		r.sched.Limit(r.rations.jobs)
 	}
+}
+
+// roomKnown reports whether binding may begin. A new leader that took unknown for ample would start a held user's jobs in every free slot.
+// It waits no longer than it does for pilots, and not for stores that have yet to join.
+func (r *reconciler) roomKnown() bool {
+	if r.rations.jobs != nil || r.now >= r.graceUntil {
+		return true
+	}
+	nodes := r.Nodes()
+	r.health.Stores = health.SurveyStores(nodes)
+	r.sweepRations(nodes)
+	return r.rations.jobs != nil || r.health.Stores.Listed < placement.Least
 }
 
 // held names the users who may start no job at all, or is empty.

@@ -158,7 +158,7 @@ func (r *reconciler) turn(inbox []func()) {
 	r.checkLeases()
 	r.reconcileDue()
 	r.deliver() // what is ready does not wait for matching
-	if !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
+	if r.roomKnown() && !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
 		bound, more := r.sched.Match()
 		for _, b := range bound {
 			r.propose(b)

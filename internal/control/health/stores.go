@@ -12,6 +12,7 @@ import (
 
 // Stores is how some stores stand together, given that each output needs two of them.
 type Stores struct {
+	Listed  int
 	Up      int
 	Full    bool  // fewer than two have room, so no job should start
 	Largest int64 // the object that two could hold if they were empty; 0 if one that is away or full may be larger than it seems
@@ -35,7 +36,7 @@ func SurveyStores(nodes []*api.NodeState) (s Stores) {
 		unknown = unknown || !n.GetUp() || status.GetFull() || status.GetFreeBytes() == 0
 		sizes = append(sizes, status.GetUsedBytes()+status.GetFreeBytes())
 	}
-	s.Full = full > 0 && len(sizes)-full < 2
+	s.Listed, s.Full = len(sizes), full > 0 && len(sizes)-full < 2
 	if slices.Sort(sizes); !unknown && len(sizes) >= 2 {
 		s.Largest = sizes[len(sizes)-2]
 	}
