@@ -177,7 +177,6 @@ func TestPromisesHoldForUsersWhileAllMatchmakersAreLost(t *testing.T) {
 	})
 }
 
-// Ids then skip ahead, since the restore cannot know that it has it all.
 func TestARestoreUnderLoadDoesWithoutAStoreThatIsLostToo(t *testing.T) {
 	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
@@ -196,6 +195,9 @@ func TestARestoreUnderLoadDoesWithoutAStoreThatIsLostToo(t *testing.T) {
 	}
 	stop()
 	l.audit(l.tasks...)
+	if last := slices.Max(l.tasks); last != uint64(len(l.tasks)) {
+		t.Errorf("the ids of %d tasks go up to %d", len(l.tasks), last)
+	}
 	for task, jobs := range committed {
 		for i, job := range must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: task})).GetJobs() {
 			if before, now := committedAttempt(jobs[i]).GetStored().GetObject(), committedAttempt(job).GetStored().GetObject(); before != now {
@@ -205,17 +207,17 @@ func TestARestoreUnderLoadDoesWithoutAStoreThatIsLostToo(t *testing.T) {
 	}
 }
 
-func TestAGridWithNoStoreUpConfirmsNothingAndSaysWhy(t *testing.T) {
+func TestAGridWithTooFewStoresUpConfirmsNothingAndSaysWhy(t *testing.T) {
 	t.Parallel()
 	g, gate := gated(t)
 	g.Run("admin", "backup", "b")
 	running, stores := startWaiting(t, g, gate, "open"), named(g, "store")
 	g.Kill(stores[0])
+	last := g.Run("submit", "--require", "nowhere", "--", "true")
 	g.Signal(stores[1], syscall.SIGSTOP)
-	alone := g.Run("submit", "--require", "nowhere", "--", "true") // one store is enough, after a while
+	awaitRefusal(t, g, "until two stores have a copy") // or the third one's disk might be the only one to have it, and be put back
 
 	wipe(t, g, stores...)
-	awaitRefusal(t, g, "Start the stores, with empty folders")
 	if submitOnce(t, g, "without-effect") == nil {
 		t.Error("a submission was acknowledged")
 	}
@@ -238,7 +240,7 @@ func TestAGridWithNoStoreUpConfirmsNothingAndSaysWhy(t *testing.T) {
 		t.Errorf("a refused submission took effect:\n%s", list)
 	}
 	restoreFrom(t, g, "b") // the empty stores have been given all of it
-	g.Run("status", alone)
+	g.Run("status", last)
 }
 
 // The first matchmaker's disk is from before any other server joined, and so is the user's token.
@@ -399,7 +401,7 @@ func TestTheStoresKeepABoundedTailThatTheyCannotRead(t *testing.T) {
 	g.Run("status", last)
 }
 
-// With more stores than keep the log, others take the place of those that go. The one that is left in the end has all of it.
+// With more stores than keep the log, others take the place of those that go. Those that are left in the end have all of it.
 func TestTheLogMovesToStoresThatStay(t *testing.T) {
 	t.Parallel()
 	g := gridtest.PrepareCentre(t, 3, 5)
@@ -407,7 +409,7 @@ func TestTheLogMovesToStoresThatStay(t *testing.T) {
 	g.Run("admin", "backup", "b")
 	stores := named(g, "store")
 	var tasks []string
-	for i, name := range stores[:4] {
+	for i, name := range stores[:3] {
 		if i%2 == 0 {
 			g.Signal(name, syscall.SIGSTOP)
 		} else {
@@ -415,9 +417,9 @@ func TestTheLogMovesToStoresThatStay(t *testing.T) {
 		}
 		tasks = append(tasks, g.Run("submit", "--name", "precious", "--", "true"))
 	}
-	wipe(t, g, append(named(g, "matchmaker"), stores[:4]...)...)
-	g.Run(restoreInto(g, "b", "--without", strings.Join(stores[:4], ","))...)
-	startNodes(t, g, append(named(g, "matchmaker"), stores[:4]...)...)
+	wipe(t, g, append(named(g, "matchmaker"), stores[:3]...)...)
+	g.Run(restoreInto(g, "b", "--without", strings.Join(stores[:3], ","))...)
+	startNodes(t, g, append(named(g, "matchmaker"), stores[:3]...)...)
 	for _, task := range tasks {
 		checkPrecious(t, g, task)
 	}

@@ -15,7 +15,7 @@ type source struct {
 
 // furthest names the stores that have the furthest log, if any has one.
 //
-// An entry was told only when a store had it and, after it, an entry of the telling leader's term. Every log that ends at or past
+// An entry was told only when two stores had it and, after it, an entry of the telling leader's term. Every log that ends at or past
 // that entry has all that was committed before it. It may also end in entries that never were, whose proposers got no answer.
 func furthest(heard map[string]*api.TailStanding) (names []string) {
 	var last *api.TailPoint

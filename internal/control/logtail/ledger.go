@@ -1,7 +1,7 @@
 // Package logtail has the stores keep the matchmakers' log, so that a restore forgets nothing that anybody was told.
 //
 // The leader sends each entry to three stores as it sends it to the members, and from time to time its state, which bounds
-// what they keep. An answer leaves only once the stores have every entry that it can reflect. A restore then takes the
+// what they keep. An answer leaves only once two stores have every entry that it can reflect. A restore then takes the
 // furthest log that any store has, as an election would, and its group claims the stores before it says a word.
 //
 // The decisions are in office.go and choose.go, with no clock or socket. Package tail is the stores' end.

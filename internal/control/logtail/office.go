@@ -8,17 +8,12 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"time"
 
 	"example.org/tess/api"
 )
 
-const (
-	// keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
-	keepers = 3
-	// secondWait is how long an entry waits for a second store before one is enough. A restore hears every store, so no answer rests on this.
-	secondWait = 2 * time.Second
-)
+// keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
+const keepers = 3
 
 // The reasons for which a leader does not claim a store.
 var (
@@ -38,10 +33,6 @@ type office struct {
 	stores  map[string]*store
 
 	held uint64 // as far as may be told
-
-	alone     bool   // one store is enough
-	goal      uint64 // which a second store is to reach,
-	goalSince time.Time
 }
 
 type store struct {
@@ -203,8 +194,11 @@ func limit(small bool, committed uint64) uint64 {
 // acked notes how far a store has this leader's log.
 func (o *office) acked(name string, held uint64) { o.store(name).held = held }
 
+// needed is how many stores must have an entry before it is told. With one alone, its disk might be the one that is old at a restore.
+func (o *office) needed() int { return min(2, len(o.stores)) }
+
 // advance returns how far the log may be told.
-func (o *office) advance(now time.Time) uint64 {
+func (o *office) advance() uint64 {
 	var first, second uint64
 	for _, s := range o.stores {
 		if errors.Is(s.trouble, errRestored) {
@@ -212,14 +206,7 @@ func (o *office) advance(now time.Time) uint64 {
 		}
 		first, second = max(first, s.held), max(second, min(first, s.held))
 	}
-	switch {
-	case second >= o.goal:
-		o.alone = o.alone && second == 0
-		o.goal, o.goalSince = first, now
-	case now.Sub(o.goalSince) >= secondWait:
-		o.alone, o.goal, o.goalSince = true, first, now
-	}
-	if o.alone || len(o.stores) == 1 {
+	if o.needed() == 1 {
 		second = first
 	}
 	o.held = max(o.held, second)
@@ -228,7 +215,7 @@ func (o *office) advance(now time.Time) uint64 {
 
 // keeping reports whether as many stores keep the log as should.
 func (o *office) keeping() bool {
-	return o.count(func(s *store) bool { return s.held > 0 }) >= min(2, len(o.stores))
+	return o.count(func(s *store) bool { return s.held > 0 }) >= o.needed()
 }
 
 // stalled says why waiting for the stores is of no use at present, if so.
@@ -241,8 +228,8 @@ func (o *office) stalled() error {
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
-	case o.count(hopeful) == 0, o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
-		return fmt.Errorf("the matchmakers confirm nothing until the stores have a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
+	case o.count(hopeful) < o.needed(), o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
+		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
 	}
 	return nil
 }

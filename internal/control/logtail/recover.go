@@ -80,11 +80,13 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		}
 		v.learn(r.Registry.GetDirectory())
 	}
-	unheard := o.BackupOnly || slices.ContainsFunc(v.stores(), func(n *api.Node) bool { return slices.Contains(o.Without, n.Name) })
+	lost := len(slices.DeleteFunc(v.stores(), func(n *api.Node) bool { return !slices.Contains(o.Without, n.Name) }))
+	unheard := o.BackupOnly || lost > 0
 	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
 		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
 	}
-	r.Whole, r.DirectoryEpoch = !unheard && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
+	// Two stores had all that was told, so one may be lost.
+	r.Whole, r.DirectoryEpoch = lost <= 1 && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
 	var floor uint64
 	if unheard { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
 		floor = uint64(max(time.Now().Unix(), 0))

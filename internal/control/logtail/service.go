@@ -22,7 +22,7 @@ const (
 	silence = 3 * dial.MatchmakerSilence
 	// longestWait bounds an answer's wait for stores that are at work, so that its caller learns what for.
 	longestWait = 10 * time.Second
-	// review is how often the leader looks at what changes by itself: the time, the directory and the ledger.
+	// review is how often the leader looks at what changes by itself: the directory and the ledger.
 	review = 50 * time.Millisecond
 )
 
@@ -70,7 +70,7 @@ func (s *Service) update(o *office, fn func()) {
 	defer s.mu.Unlock()
 	o.ledger = s.Machine.Ledger()
 	fn()
-	o.advance(time.Now())
+	o.advance()
 	s.wake()
 }
 
@@ -79,7 +79,7 @@ func (s *Service) acked(o *office, store string, held uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o.acked(store, held)
-	if before := o.held; o.advance(time.Now()) > before {
+	if before := o.held; o.advance() > before {
 		s.wake()
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"os"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -15,10 +14,7 @@ import (
 
 // mayLoseDisk reports whether the promise covers that now, and stops the matchmakers that an operator should have stopped by then.
 func (w *world) mayLoseDisk() bool {
-	if w.exposed || len(w.told) == 0 || slices.ContainsFunc(w.groups, func(g *group) bool { return g != w.real }) {
-		return false
-	}
-	if slices.ContainsFunc(w.real.leaders, func(l *leader) bool { return l.office != nil && l.office.alone }) {
+	if w.exposed || len(w.told) == 0 || len(w.stores) == 1 || slices.ContainsFunc(w.groups, func(g *group) bool { return g != w.real }) {
 		return false
 	}
 	w.exposed, w.made = true, nil
@@ -34,10 +30,8 @@ func (w *world) fault() {
 	n := w.rand.IntN(20)
 	defer w.trace(fmt.Sprint("fault ", n, " at ", s.node.Name))
 	switch {
-	case n < 3 && g != nil:
+	case n < 4 && g != nil:
 		w.elect(g)
-	case n < 4:
-		w.wait()
 	case n < 7: // a power cut loses nothing that was acknowledged
 		before := s.disk.Standing()
 		w.reboot(s, cutPower(s.fs))
@@ -136,7 +130,6 @@ func TestSeeds(t *testing.T) {
 			}()
 			w := newWorld(seed)
 			defer w.trace("end")
-			w.now = time.Unix(0, 0)
 			w.run()
 			for what, n := range w.seen {
 				seen[what] += n
@@ -145,7 +138,7 @@ func TestSeeds(t *testing.T) {
 	}
 	t.Log(seen)
 	for _, what := range []string{
-		"a restored group serves", "one store is enough", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
+		"a restored group serves", "a store's disk is old or empty", "a matchmaker's disk is early", "a store is done without", "the backup is further",
 		errOtherHistory.Error(), errRestored.Error(), errOtherLeader.Error(), errOvertaken.Error(),
 	} {
 		if seen[what] == 0 && last-first >= 100 {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -98,7 +97,6 @@ type saved struct {
 
 type world struct {
 	rand    *rand.Rand
-	now     time.Time
 	serial  uint64
 	stores  []*simStore
 	groups  []*group // that run
@@ -109,7 +107,7 @@ type world struct {
 	ledgers map[uint64]*Ledger // by the id of the entry that leaves it
 
 	told []uint64
-	// exposed says that the promise does not cover another lost disk: one has been, or only one store was there for something told.
+	// exposed says that the promise does not cover another lost disk: the last one has not been made up for.
 	exposed bool
 	seen    map[string]int
 }
@@ -216,9 +214,8 @@ func (w *world) lead(l *leader) {
 
 // tell has a caller hear of all that the leader may say. Every answer must go on from all earlier ones.
 func (w *world) tell(l *leader) {
-	o, before := l.office, l.office.held
-	held := min(o.advance(w.now), l.committed)
-	w.exposed = w.exposed || o.held > before && (o.alone || len(w.stores) == 1)
+	o := l.office
+	held := min(o.advance(), l.committed)
 	if held < l.begun-1 {
 		return
 	}
@@ -231,32 +228,12 @@ func (w *world) tell(l *leader) {
 			w.real, w.images = l.group, nil
 			w.seen["a restored group serves"]++
 		}
-		if w.told = ids; o.alone {
-			w.seen["one store is enough"]++
-		}
+		w.told = ids
 	}
 	// The margin is back when two stores have all that this leader may tell, and it counts on no disk that has gone.
 	stale := o.count(func(s *store) bool { return s.trouble == nil && l.sessions[s.node.Name].broken != nil })
 	if o.count(func(s *store) bool { return s.held >= o.held }) >= 2 && stale == 0 && l.group == w.real && l.self.Term == l.group.term && len(ids) == len(w.told) {
 		w.exposed = false
-	}
-}
-
-// wait lets so much time pass that leaders learn of broken connections, and then stop waiting for a second store.
-func (w *world) wait() {
-	w.now = w.now.Add(secondWait)
-	for _, g := range w.groups {
-		for _, l := range g.leaders {
-			for _, store := range w.stores {
-				if s := l.sessions[store.node.Name]; s != nil && s.broken != nil {
-					l.office.lost(store.node.Name, s.broken)
-					delete(l.sessions, store.node.Name)
-				}
-			}
-			if l.office != nil && !g.stopped {
-				w.tell(l)
-			}
-		}
 	}
 }
 
