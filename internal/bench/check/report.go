@@ -97,13 +97,19 @@ func (r *Report) Broken() []string { return slices.Concat(r.Violations, r.P6Viol
 // Judge checks every promise and computes every figure.
 func (n *Night) Judge() *Report {
 	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, Warnings: []string{}}
-	n.checkSubmissions(r)
-	for _, j := range n.jobs {
-		n.checkRecords(j)
+	if n.start.Peer {
+		for _, link := range n.linkTotals() {
+			r.InboundBytes += link.In
+		}
+	} else {
+		n.checkSubmissions(r)
+		for _, j := range n.jobs {
+			n.checkRecords(j)
+		}
+		n.checkFetches(r)
+		n.checkDisks()
 	}
 	n.checkContent()
-	n.checkFetches(r)
-	n.checkDisks()
 	n.count(r)
 	r.Violations = append([]string{}, n.violations...)
 	for _, key := range slices.Sorted(maps.Keys(n.counted)) {
@@ -117,7 +123,9 @@ func (n *Night) Judge() *Report {
 	n.measureSlots(r)
 	n.measureLoans(r)
 	n.measureReclaims(r)
-	r.P6Violations = r.Reclaims.violations()
+	if !n.start.Peer {
+		r.P6Violations = r.Reclaims.violations()
+	}
 	n.measureExposure(r)
 	n.measureFairness(r)
 	n.measurePieces(r)

@@ -4,7 +4,9 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -47,6 +49,8 @@ type Start struct {
 	Zero    time.Time `json:"zero"`
 	Policy  string    `json:"policy"`
 	LeaseS  float64   `json:"lease_s"`
+	// Peer marks another system's night. It never made tess's promises, so only its results and their number are checked.
+	Peer bool `json:"peer,omitempty"`
 }
 
 // End marks the moment when every task had ended, or the limit was reached.
@@ -133,6 +137,12 @@ type Fetch struct {
 	Line   string         `json:"line,omitempty"` // its first
 	Error  string         `json:"error,omitempty"`
 	Final  bool           `json:"final,omitempty"`
+}
+
+// Describe notes what came.
+func (f *Fetch) Describe(result []byte) {
+	line, _, _ := bytes.Cut(result, []byte("\n"))
+	f.Size, f.SHA256, f.Line = int64(len(result)), fmt.Sprintf("%x", sha256.Sum256(result)), string(line[:min(len(line), 200)])
 }
 
 // Read is a whole file read through a region's caches.

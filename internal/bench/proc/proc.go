@@ -1,12 +1,14 @@
-// Package proc measures running processes, for the benchmarks. A process that has ended measures 0.
+// Package proc measures and freezes running processes, for the benchmarks. A process that has ended measures 0.
 package proc
 
 import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/prometheus/procfs"
 )
@@ -27,6 +29,31 @@ func Family(pid int) []int {
 		}
 	}
 	return family
+}
+
+// Freeze stops a process and all that it started, and lists them for Thaw.
+func Freeze(pid int) []int {
+	frozen := []int{pid}
+	// A descendant may fork until it is stopped itself, so look until none is new.
+	for stopped := 0; stopped < len(frozen); {
+		for _, member := range frozen[stopped:] {
+			_ = syscall.Kill(member, syscall.SIGSTOP)
+		}
+		stopped = len(frozen)
+		for _, member := range Family(pid) {
+			if !slices.Contains(frozen, member) {
+				frozen = append(frozen, member)
+			}
+		}
+	}
+	return frozen
+}
+
+// Thaw lets them go on, children first.
+func Thaw(frozen []int) {
+	for _, pid := range slices.Backward(frozen) {
+		_ = syscall.Kill(pid, syscall.SIGCONT)
+	}
 }
 
 func read[T any](pid int, file func(procfs.Proc) (T, error)) (v T) {

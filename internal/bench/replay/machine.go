@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
 	"example.org/tess/internal/bench/users"
+	"example.org/tess/internal/bench/watch"
 	"example.org/tess/internal/bench/witness"
 	"example.org/tess/internal/localgrid"
 )
@@ -192,9 +193,11 @@ func (m *machine) probe(ctx context.Context) {
 func (m *machine) night(ctx context.Context, zero time.Time, work func()) {
 	ctx, end := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
-	for _, watch := range []func(context.Context){m.watchLinks, m.watchDisks, m.watchLoad, m.runFactories, func(ctx context.Context) { m.play(ctx, zero) }} {
-		watchers.Go(func() { watch(ctx) })
-	}
+	watchers.Go(func() { watch.Links(ctx, m.log, m.network) })
+	watchers.Go(func() { watch.Load(ctx, m.log, m.name) })
+	watchers.Go(func() { m.watchDisks(ctx) })
+	watchers.Go(func() { m.runFactories(ctx) })
+	watchers.Go(func() { m.play(ctx, zero) })
 	work()
 	end()
 	watchers.Wait()

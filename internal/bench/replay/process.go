@@ -122,27 +122,13 @@ func (p *process) pause() {
 	if p.frozen != nil || !p.m.grid.Running(p.Name) {
 		return
 	}
-	p.frozen = []int{p.m.grid.Process(p.Name).PID}
-	// A descendant may fork until it is stopped itself, so look until none is new.
-	for stopped := 0; stopped < len(p.frozen); {
-		for _, pid := range p.frozen[stopped:] {
-			_ = syscall.Kill(pid, syscall.SIGSTOP)
-		}
-		stopped = len(p.frozen)
-		for _, pid := range proc.Family(p.frozen[0]) {
-			if !slices.Contains(p.frozen, pid) {
-				p.frozen = append(p.frozen, pid)
-			}
-		}
-	}
+	p.frozen = proc.Freeze(p.m.grid.Process(p.Name).PID)
 }
 
 func (p *process) resume() {
 	p.pauses--
 	if p.pauses == 0 {
-		for _, pid := range slices.Backward(p.frozen) {
-			_ = syscall.Kill(pid, syscall.SIGCONT)
-		}
+		proc.Thaw(p.frozen)
 		p.frozen = nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -68,35 +69,75 @@ func (p *Proxy) connect(ctx context.Context, w http.ResponseWriter, r *http.Requ
 		http.Error(w, "this proxy connects only the processes of its replay", http.StatusForbidden)
 		return
 	}
-	there, back := p.network.path(from, to), p.network.path(to, from)
-	if there.open(r.Context().Done()) == nil || back.open(r.Context().Done()) == nil {
-		return
-	}
-	time.Sleep(there.delay + back.delay) // TCP's own handshake
-	limited := len(there.pacers) > 0
-	server, err := dial(r.Context(), r.Host, limited)
+	c, err := p.call(r.Context(), from, to, r.Host)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return
 	}
-	defer server.Close()
+	defer c.server.Close()
 	client, buffered, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return
 	}
 	defer client.Close()
-	if tcp, ok := client.(*net.TCPConn); ok && limited {
+	if _, err := io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n"); err == nil {
+		p.join(ctx, c, client, io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), client))
+	}
+}
+
+// Forward returns a stand-in for an attached address, for a host whose program knows nothing of proxies. It lasts until ctx ends.
+func (p *Proxy) Forward(ctx context.Context, host, address string) (string, error) {
+	from, to, ok := p.network.ends(host, address)
+	if !ok {
+		return "", fmt.Errorf("%s or %s is not on the network", host, address)
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	go func() {
+		for {
+			client, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			go func() {
+				defer client.Close()
+				if c, err := p.call(ctx, from, to, address); err == nil {
+					defer c.server.Close()
+					p.join(ctx, c, client, client)
+				}
+			}()
+		}
+	}()
+	return listener.Addr().String(), nil
+}
+
+// A call is the server's half of a connection.
+type call struct {
+	server      net.Conn
+	there, back *path
+}
+
+func (p *Proxy) call(ctx context.Context, from, to Host, address string) (c call, err error) {
+	c.there, c.back = p.network.path(from, to), p.network.path(to, from)
+	if c.there.open(ctx.Done()) == nil || c.back.open(ctx.Done()) == nil {
+		return c, ctx.Err()
+	}
+	time.Sleep(c.there.delay + c.back.delay) // TCP's own handshake
+	c.server, err = dial(ctx, address, len(c.there.pacers) > 0)
+	return c, err
+}
+
+// join carries a call both ways, until either end hangs up. sent is what the client sends.
+func (p *Proxy) join(ctx context.Context, c call, client net.Conn, sent io.Reader) {
+	if tcp, ok := client.(*net.TCPConn); ok && len(c.there.pacers) > 0 {
 		_ = tcp.SetReadBuffer(2 * limitedWindow) // loopback's 64 KiB segments must still fit
 	}
-	if _, err := io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n"); err != nil {
-		return
-	}
 	ctx, hangUp := context.WithCancel(ctx)
-	go func() {
-		p.carry(ctx, there, io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), client), server)
-		hangUp()
-	}()
-	go func() { p.carry(ctx, back, server, client); hangUp() }()
+	go func() { p.carry(ctx, c.there, sent, c.server); hangUp() }()
+	go func() { p.carry(ctx, c.back, c.server, client); hangUp() }()
 	<-ctx.Done()
 }
 

@@ -116,6 +116,33 @@ func TestSharedLimitsAndCounts(t *testing.T) {
 	}
 }
 
+func TestAForwardedConnectionIsLimitedAndCounted(t *testing.T) {
+	const n = rate / 4
+	f := newFixture(t)
+	if _, err := f.proxy.Forward(t.Context(), "a0", f.proxy.address); err == nil {
+		t.Error("it forwards to an address that is not on the network")
+	}
+	address, err := f.proxy.Forward(t.Context(), "a0", f.servers["origin"].Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	began := time.Now()
+	client, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	server, err := f.servers["origin"].Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() { _, _ = server.Write(make([]byte, n)); server.Close() }()
+	got, _ := io.Copy(io.Discard, client)
+	if took := time.Since(began); got != n || took < 240*time.Millisecond || f.Counts()["a"] != (Counts{In: n, FromOrigin: n}) {
+		t.Errorf("%d of a quarter second's %d bytes came in %v, counted as %+v", got, n, took, f.Counts())
+	}
+}
+
 func TestLateSenderMakesUpOnlyWhatItIsOwed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for owed, want := range map[time.Duration]time.Duration{-time.Second: 0, 0: 0, maxOwed / 2: maxOwed / 2, time.Hour: maxOwed} {

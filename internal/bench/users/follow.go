@@ -3,7 +3,6 @@ package users
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -150,8 +149,7 @@ func (u *Users) fetch(ctx context.Context, b *batch, o output, final bool) []byt
 		f.Error = err.Error()
 		return nil
 	}
-	line, _, _ := bytes.Cut(result.Bytes(), []byte("\n"))
-	f.Size, f.SHA256, f.Line = int64(result.Len()), fmt.Sprintf("%x", sha256.Sum256(result.Bytes())), string(line[:min(len(line), 200)])
+	f.Describe(result.Bytes())
 	return result.Bytes()
 }
 
