@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/tess/internal/bench/peer"
 	"example.org/tess/internal/bench/replay"
 	"example.org/tess/internal/cli"
 )
@@ -23,7 +24,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newGenerateCommand())
 
-	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand())
+	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand(), newPeerCommand())
 
 	root.AddCommand(newControlCommand())
 
@@ -40,6 +41,9 @@ func newRootCommand() *cobra.Command {
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == replay.AsTess {
 		os.Exit(cli.Main(os.Args[2:], os.Stdout, os.Stderr))
+	}
+	if len(os.Args) > 1 && os.Args[1] == peer.Command {
+		os.Exit(peer.Wrap(os.Args[2:]))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
