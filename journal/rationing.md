@@ -22,6 +22,8 @@ A threshold alone overshoots by whatever is running, and by the age of the store
 1. I capped the *running* jobs at half of what was left. Slots are refilled as jobs end, so with jobs of a few milliseconds the cap bounded nothing. On stores of 10 MB both runs filled them to the last 195 kB.
 2. The limit is now a number of jobs that may *end* before the next sweep, and what all users have committed in the last two report intervals is taken off the reported room. Just after a burst that holds a user a moment early.
 3. With each user allowed all that was left to them, three users together overran the room in the package's model. Those who are limited now divide it.
+4. The limits live in the leader's memory, and a new leader had none until two stores had reported. An independent model tester killed the leader twice beside a held user, who started 16 jobs on 8 slots, filled the stores and stopped everybody.
+   A new leader now binds nothing until it knows the room, for a lease at most. In the same run the user then starts none. If fewer than two stores report in that lease, nobody is limited until they do.
 
 Work that fits as a whole is never slowed. The size of a user's outputs is a running mean that is not stored, so the first wave of a new kind of job is not foreseen.
 

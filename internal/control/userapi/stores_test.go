@@ -57,13 +57,13 @@ func TestTheUserWhoFillsTheStoresIsHeldAndOthersGoOn(t *testing.T) {
 		if strings.Contains(why, "the stores are full") {
 			t.Fatalf("one user has filled the stores: %s", why)
 		}
-		// For a moment after a burst, the stores' reports are not trusted and the hold comes early.
-		return g.status(large).GetCommitted() >= 25 && strings.Contains(why, "your jobs are held, since the stores have room for")
+		// For a moment after a burst, the stores' reports are not trusted and the hold comes early. From 39 on, under 1 MiB is left to her.
+		return g.status(large).GetCommitted() >= 39 && strings.Contains(why, "your jobs are held, since the stores have room for")
 	})
 	bob.writes(10, 1000, "--wait")
 	g.awaitCheck("the users who store the most are held (ann)")
 
-	noise := make([]byte, 4<<20)
+	noise := make([]byte, 1<<20+1)
 	must(rand.Read(noise))(t)
 	g.Write(g.Work, "f", noise)
 	ann.refuses("cannot be uploaded, since the stores have room for", "dataset", "upload", "more", "f")
