@@ -20,4 +20,10 @@ Each part sees the scheduler through an interface of its own, and `scheduler.go`
 - **Fewer, larger calls**, such as one for all that a cache has said, move the dispatcher's sequencing into the scheduler. The simulator and the scheduler's tests use the small calls, so both sets would stay.
 - **Health as a type inside `dispatch`** could still reach the reconciler. As a package it cannot, and its tests need no scheduler.
 
-So the scheduler has as many methods as before. What changed is that no type can call more than 22 of them.
+So the scheduler has as many methods as before. The reconciler's own side has 23, and it still reaches ten more through its parts.
+
+## Result
+
+The reconciler has 61 methods, and 14 more from `generation`. The split cost 292 lines, in interfaces, types and the new package's boundary; the plan had hoped to save 200.
+Sixteen scenarios in virtual time, with two seeds and with none or 70% of the work divisible, give the figures of release 0.6 in all 64 runs, but for CPU time and heap.
+The simulator does not run the dispatcher, so that speaks only for the scheduler and the retry policy.

@@ -23,6 +23,8 @@ The commit that adds the package has a test that runs the old code and the new o
 with causes and no words. It compares the report that is logged, the places avoided, what a binding is told, who is blamed and the counts. There was no difference. Each rare branch was met thousands
 of times: 13,524 spared tries, 8,384 unexplained faults that cost a try, 2,750 machines believed after eight moves. The test went with the old code; `retry/testdata` has the rules as stories.
 
+The package is 250 lines longer than the code that it replaced, where the plan had hoped for 300 fewer. No rule could go, and the table, the ledger and the reader of old sentences are new.
+
 ## A failed job beside idle slots
 
 A job waited up to 240 leases for a machine that it had not failed on. With one region full, jobs that had crashed in the others waited 5 to 8 minutes beside idle slots, and `why` said that pilots had room.
