@@ -32,7 +32,8 @@ func furthest(heard map[string]*api.TailStanding) (names []string) {
 // outruns reports whether a backup has all that the stores have, and more. One that was saved from an old disk can be further, and lack that.
 func (backup source) outruns(heard map[string]*api.TailStanding) bool {
 	for _, s := range heard {
-		if backup.at.Compare(s.GetLast()) <= 0 || backup.at.CompareGroup(s.GetCommitted()) == 0 && backup.ledger.lacks(s.Committed, backup.at) {
+		group := backup.at.CompareGroup(s.GetCommitted()) // a store that has heard a later group can no longer speak against this one
+		if backup.at.Compare(s.GetLast()) <= 0 || group < 0 || group == 0 && backup.ledger.lacks(s.Committed, backup.at) {
 			return false
 		}
 	}

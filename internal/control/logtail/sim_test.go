@@ -121,7 +121,14 @@ func TestSeeds(t *testing.T) {
 		last = first
 	}
 	seen := map[string]int{}
+	seeds := []uint64{7321} // it has found a bug that the first few hundred do not
 	for seed := first; seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	if first == last {
+		seeds = seeds[1:]
+	}
+	for _, seed := range seeds {
 		func() {
 			defer func() {
 				if p := recover(); p != nil {

@@ -278,6 +278,7 @@ func (d *Disk) Rebase(head *api.TailStanding) error {
 // The files stay until it has, since there may be no leader, and the disk may read again.
 func (d *Disk) Drop(base *api.TailPoint) {
 	if base.Compare(d.chain.base) == 0 {
+		d.Close() // nothing that follows damage in a segment can be read
 		d.chain = &Chain{leader: d.chain.leader, committed: d.chain.committed}
 	}
 }
