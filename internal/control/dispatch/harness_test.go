@@ -38,6 +38,7 @@ type grid struct {
 	storesFull  atomic.Bool
 	storesDown  atomic.Bool
 	storeAlone  atomic.Bool
+	unkept      atomic.Bool            // the stores lack the log
 	oldMember   atomic.Bool            // one matchmaker is still of release 0.6
 	beforeApply atomic.Pointer[func()] // of each command to the queue
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
@@ -63,6 +64,11 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
 		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))
+	}, Kept: func(context.Context) error {
+		if g.unkept.Load() {
+			return context.DeadlineExceeded
+		}
+		return nil
 	}})
 	g.Mount(func(pattern string, h http.Handler, roles ...api.Role) {
 		g.Matchmaker.Handle(pattern, wrap(h), auth.Control, roles...)

@@ -217,7 +217,7 @@ func (d *Disk) prune() (err error) {
 	d.segments = slices.DeleteFunc(d.segments, func(s segment) bool {
 		spent := s.number != newest && s.top.Compare(base.At(0, base.GetIndex())) <= 0
 		if spent {
-			err = errors.Join(err, d.fs.Remove(d.segmentPath(s)))
+			err = errors.Join(err, d.fs.RemoveAll(d.segmentPath(s)))
 		}
 		return spent
 	})
