@@ -21,15 +21,13 @@ import (
 // firstPort is that of the first XRootD server. The network is the night's own.
 const firstPort = 11000
 
-// xcache is a cache that fetches from whichever origin a path names. Its blocks are as large as tess's, and a second
-// stream carries the data, so that opens do not queue behind it. The three sizes are those at which it purges.
+// xcache is a cache that fetches from whichever origin a path names. Its blocks are as large as tess's, and the three
+// sizes are those at which it purges. It has no substreams, with which reads hung.
 const xcache = `all.export /
 all.export /root:/
 ofs.osslib libXrdPss.so
 pss.cachelib libXrdPfc.so
 pss.origin =
-pss.setopt SubStreamsPerChannel 2
-pss.setopt StreamTimeout 900
 pfc.blocksize %d
 pfc.prefetch 0
 pfc.ram 1g
@@ -44,8 +42,8 @@ func (n *night) xrootd(ctx context.Context, host shaper.Host, port int, config s
 	if err := home(config, dir, filepath.Join(dir, "files")); err != nil {
 		return "", err
 	}
-	env := []string{"XRD_SUBSTREAMSPERCHANNEL=2", "XRD_STREAMTIMEOUT=900"}
-	if err := n.serve(ctx, dir, env, filepath.Join(n.XRootD, "bin", "xrootd"), "-I", "v4", "-N", "localhost", "-c", "config"); err != nil {
+
+	if err := n.serve(ctx, dir, nil, filepath.Join(n.XRootD, "bin", "xrootd"), "-I", "v4", "-N", "localhost", "-c", "config"); err != nil {
 		return "", err
 	}
 	return address, await(ctx, host.Name, func() bool {
