@@ -90,6 +90,9 @@ io_uring is allowed. Its errors are not seen, so the disk is polled from then on
 
 ## What is left
 
-Untraced runs have the hold and the polling, and their gaps. A failed write-back is seen only by a program that syncs. A traced program is woken by signals that it ignores, such as `SIGCHLD`, so `epoll_wait` may give `EINTR` and a large write to a pipe may come back short, as after a stop.
+Untraced runs have the hold and the polling, and their gaps. A failed write-back is seen only by a program that syncs.
+
+A traced program is woken by signals that it ignores, such as `SIGCHLD`, as it is by a stop. So `epoll_wait` may give `EINTR`, and a large write to a full pipe comes back short. Python with `-u` would drop the rest.
+The tracer sees such a `write`, and if the next does not go on from there, the program is started again untraced. It does not check `writev`, `send` or `recv`.
 
 The tests pass on amd64 with Linux 7.3, and in an emulated arm64 machine with Linux 6.1, for 64 and 32 bits. Nothing older was tried.

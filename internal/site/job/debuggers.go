@@ -15,7 +15,7 @@ import (
 // errDebugger has a run repeated untraced, since a process can have only one tracer.
 var errDebugger = errors.New("the program uses a debugger")
 
-// debugged returns that error for a program that was killed as it started a debugger. One that had crashed was left to run,
+// debugged returns that error for a program that was killed as it started a debugger, or as tracing changed what it did. One that had crashed was left to run,
 // and its failure is as good as any.
 func debugged(box *workdir.Box, failed bool) error {
 	if seen := box.SeenOfProgram(); seen.Has(trace.Untraceable) || seen.Has(trace.Lent) && !failed {
@@ -50,6 +50,6 @@ func (d *debuggers) prepare(box *workdir.Box, b *api.Binding, log io.Writer) {
 		box.Untraced = true
 	} else if box.Traces() && d.has(b.GetId().GetTask()) {
 		box.Untraced = true
-		fmt.Fprintln(log, "tess: this task uses a debugger, so it runs untraced: a brief fault of the disk, or a signal to the program alone, may go unseen")
+		fmt.Fprintln(log, "tess: this task uses a debugger or does not finish short writes, so it runs untraced: a brief fault of the disk, or a signal to the program alone, may go unseen")
 	}
 }

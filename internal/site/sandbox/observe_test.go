@@ -367,3 +367,28 @@ func TestAProgramHasTheLimitOnFilesAndTheSignalsOfAnyOther(t *testing.T) {
 		}
 	})
 }
+
+// The child's end wakes its traced parent, which waits to write to a full pipe. Untraced, nothing would.
+func TestAWriteThatOnlyTracingCutsShortMustBeFinished(t *testing.T) {
+	need(t, "python3")
+	traced(t, func(t *testing.T, c *Sandbox) {
+		for write, want := range map[string][]trace.Event{
+			`sys.stdout.buffer.write(data); sys.stdout.flush()`: nil,
+			`os.write(1, data)`:                                                 {trace.Untraceable},
+			`os.write(1, data); os.write(1, b"next")`:                           {trace.Untraceable},
+			`signal.signal(signal.SIGCHLD, lambda *_: None); os.write(1, data)`: nil,
+		} {
+			must(t, c.ClearWork())
+			_, seen := watched(t, c, `python3 -c '
+import fcntl, os, signal, sys, termios
+data = bytes(1 << 20)
+if not os.fork():
+    while int.from_bytes(fcntl.ioctl(1, termios.FIONREAD, bytes(4)), "little") < 1 << 16: pass
+    os.system("(sleep 0.2; : >gone) >&- &"); os._exit(0)
+`+write+`' | { until [ -e gone ]; do :; done; cat >/dev/null; }`)
+			if !seen.isJust(want...) {
+				t.Errorf("after %s the sandbox saw %v", write, seen)
+			}
+		}
+	})
+}

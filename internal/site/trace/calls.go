@@ -82,6 +82,9 @@ func infoOf(th *thread) (info callInfo, err error) {
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
 	th.call, th.name = nil, ""
+	if th.remainder != nil && !th.remainder.ours { // no signal came with it
+		th.remainder = nil
+	}
 	info, err := infoOf(th)
 	if errors.Is(err, unix.EIO) {
 		t.refusal = fmt.Errorf("PTRACE_GET_SYSCALL_INFO, which came with Linux 5.3: %w", err)

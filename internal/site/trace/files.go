@@ -31,7 +31,8 @@ func fileCalls() []call {
 	}
 	return []call{
 		{names: strings.Fields("read readv"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
-		{names: strings.Fields("write writev"), enter: (*tracer).mayBeFile, leave: uses(0)},
+		{names: strings.Fields("write"), enter: (*tracer).writes, leave: (*tracer).wrote},
+		{names: strings.Fields("writev"), enter: (*tracer).mayBeFile, leave: uses(0)},
 		{names: strings.Fields("pread64 preadv preadv2 pwrite64 pwritev pwritev2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
 		{names: strings.Fields("sendfile sendfile64"), leave: uses(0, 1)},
 		{names: strings.Fields("copy_file_range splice"), leave: uses(2, 0)},

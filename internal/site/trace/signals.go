@@ -59,12 +59,16 @@ func (t *tracer) newProcess(id int) *process {
 	return p
 }
 
-// numberIn returns a number from one of a process's files in /proc, or zero.
-func numberIn(id int, file, field string) int {
+// fieldOf returns a value from one of a process's files in /proc, or nothing.
+func fieldOf(id int, file, field string) string {
 	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", id, file))
 	_, rest, _ := strings.Cut(string(text), "\n"+field+":\t")
-	digits, _, _ := strings.Cut(rest, "\n")
-	n, _ := strconv.Atoi(digits)
+	value, _, _ := strings.Cut(rest, "\n")
+	return value
+}
+
+func numberIn(id int, file, field string) int {
+	n, _ := strconv.Atoi(fieldOf(id, file, field))
 	return n
 }
 

@@ -57,7 +57,7 @@ const (
 	FileFailed
 	// Unseen says that the program reads and writes in a way whose errors cannot be seen, such as io_uring.
 	Unseen
-	// Untraceable says that the program traces processes itself, which cannot work. It has been killed.
+	// Untraceable says that the program traces processes itself, or cannot bear being traced. It has been killed.
 	Untraceable
 	// Lent says that the program has crashed, and has had a debugger look at it. It runs on, but is no longer seen in full.
 	Lent
@@ -300,6 +300,8 @@ type thread struct {
 	args    [6]uint64
 	narrow  bool   // that call is a 32-bit program's
 	name    string // what it names, if that had to be read beforehand
+
+	remainder *remainder // of its last write
 }
 
 func newTracer(opts Options, dir string) *tracer {
@@ -375,8 +377,11 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 		t.replaced(th)
 	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP:
 		request = unix.PTRACE_LISTEN // it stays stopped until SIGCONT
-	case event == 0 && t.admits(th, signal):
-		pass = signal
+	case event == 0:
+		if t.admits(th, signal) {
+			pass = signal
+		}
+		th.interrupted(signal, pass != 0)
 	}
 	if t.lend(th, pass) {
 		return
@@ -410,6 +415,9 @@ func (t *tracer) replaced(th *thread) {
 func (t *tracer) gone(id int, status unix.WaitStatus) {
 	if th := t.threads[id]; th != nil && th.process != nil && status.Signaled() && status.Signal() == unix.SIGKILL {
 		t.killed(th.process)
+	}
+	if th := t.threads[id]; th != nil && th.remainder != nil && th.remainder.ours && status.Exited() {
+		t.droppedRemainder()
 	}
 	delete(t.threads, id)
 	delete(t.sending, id)
