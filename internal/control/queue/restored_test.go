@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/bugtest"
 )
 
 // A grid is a year old, and has been restored before or not. Two of its backups, a day apart, are restored in turn.
@@ -105,5 +106,24 @@ func TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows(t *testing.T) {
 	floor, err := catalog.VersionFloor(m.db)
 	if m.check(err); uint64(floor) < saved+25 {
 		t.Errorf("the backup has version %d, and the restore goes on from %d", saved, floor)
+	}
+}
+
+func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
+	var last uint32
+	for turn, behind := range []time.Duration{2 * time.Hour, 0} {
+		m := newMember(t)
+		now := m.now
+		restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-365 * 24 * time.Hour).UnixMilli()}}}
+		m.do(restore)
+		m.now = now.Add(-behind)
+		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+		m.now = now.Add(time.Duration(1+turn) * time.Minute)
+		m.do(restore)
+		next, err := catalog.VersionFloor(m.db)
+		if m.check(err); turn > 0 {
+			bugtest.Shows(t, next <= last, "a restore without the stores' log sends the versions back", next)
+		}
+		last = next
 	}
 }
