@@ -64,7 +64,7 @@ The pilot's CPU a job fell from 6.5 ms to 6.2, since the probe of the disk has g
 Not built:
 
 - **A filter that passes over standard input and output**, with another injected once a file is put there. It would free logs and the inner stages of pipelines, which make most of those 67,000 stops.
-  But it has to write to the program's registers and stack, in four ways for four architectures, in every script that redirects. The tracer now writes to neither, and only skips the second stop for a pipe.
+  But it has to write to the program's registers and stack, in four ways for four architectures, in every script that redirects. The tracer only skips the second stop for a pipe.
 - **One filter for a sandbox's life.** Its holder could not itself read or write, which rules out a thread of Go's.
 
 ## Signals
@@ -93,6 +93,10 @@ io_uring is allowed. Its errors are not seen, so the disk is polled from then on
 Untraced runs have the hold and the polling, and their gaps. A failed write-back is seen only by a program that syncs.
 
 A traced program is woken by signals that it ignores, such as `SIGCHLD`, as it is by a stop. So `epoll_wait` may give `EINTR`, and a large write to a full pipe comes back short. Python with `-u` would drop the rest.
-The tracer sees such a `write`, and if the next does not go on from there, the program is started again untraced. It does not check `writev`, `send` or `recv`.
+The tracer sees such a `write`, and if the next does not go on from there, the program is started again untraced. So is one whose `recv` with `MSG_WAITALL`, or large read of random bytes, is cut short. It does not check `writev`, `send` or `recvmsg`.
+For a program of amd64 the tracer turns such an `EINTR` into a restart, with its whole time limit. On arm64 it cannot, since the first argument is gone by then.
+An independent model tester found these reads, and that the tracer's `WCONTINUED` took from bash the news that its job had been continued.
+
+A file system that a job mounts itself counts like any other. A program that fills its own tmpfs on purpose needs `TESS_TRACE=0`.
 
 The tests pass on amd64 with Linux 7.3, and in an emulated arm64 machine with Linux 6.1, for 64 and 32 bits. Nothing older was tried.

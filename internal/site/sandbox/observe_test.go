@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -389,6 +390,49 @@ if not os.fork():
 			if !seen.isJust(want...) {
 				t.Errorf("after %s the sandbox saw %v", write, seen)
 			}
+		}
+	})
+}
+
+func TestAParentStillLearnsThatItsChildWasContinued(t *testing.T) {
+	traced(t, func(t *testing.T, c *Sandbox) {
+		if got := saidByPython(t, c, `
+import os, signal, time
+child = os.fork()
+if not child: time.sleep(600)
+os.kill(child, signal.SIGSTOP); os.waitpid(child, os.WUNTRACED)
+os.kill(child, signal.SIGCONT); time.sleep(0.1)
+print(os.WIFCONTINUED(os.waitpid(child, os.WCONTINUED | os.WNOHANG)[1]))`); got != "True" {
+			t.Error(got)
+		}
+	})
+}
+
+// wokenByAChild has a child end while the program waits in the call. "abc" follows later, on the socket ours.
+func wokenByAChild(t *testing.T, c *Sandbox, call string) (string, Seen) {
+	watch := c.Watch()
+	out := saidByPython(t, c, `
+import ctypes, os, select, socket, time
+libc, (ours, theirs), parent = ctypes.CDLL(None), socket.socketpair(), os.getpid()
+poll = select.epoll(); poll.register(ours, select.EPOLLIN)
+if not os.fork():
+    while open(f"/proc/{parent}/stat").read().split()[2] != "S": pass
+    if not os.fork(): time.sleep(0.3); theirs.send(b"abc")
+    os._exit(0)
+`+call)
+	return out, watch()
+}
+
+func TestASignalThatAProgramIgnoresCutsNoCallShortUnseen(t *testing.T) {
+	traced(t, func(t *testing.T, c *Sandbox) {
+		if _, seen := wokenByAChild(t, c, `theirs.send(b"x"); ours.recv(4, socket.MSG_WAITALL); time.sleep(0.1)`); !seen.isJust(trace.Untraceable) {
+			t.Errorf("after a recv that waits for all, the sandbox saw %v", seen)
+		}
+		if runtime.GOARCH != "amd64" {
+			t.Skip("only on amd64 can a tracer have a call repeated")
+		}
+		if out, seen := wokenByAChild(t, c, `print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1))`); out != "1" || len(seen) > 0 {
+			t.Errorf("epoll_wait gave %s, and the sandbox saw %v", out, seen)
 		}
 	})
 }

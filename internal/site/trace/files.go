@@ -30,7 +30,10 @@ func fileCalls() []call {
 		return []seccomp.Test{seccomp.Not(seccomp.Has(arg, unix.AT_EMPTY_PATH))}
 	}
 	return []call{
-		{names: strings.Fields("read readv"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
+		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
+		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
+		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(2)},
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(1)},
 		{names: strings.Fields("write"), enter: (*tracer).writes, leave: (*tracer).wrote},
 		{names: strings.Fields("writev"), enter: (*tracer).mayBeFile, leave: uses(0)},
 		{names: strings.Fields("pread64 preadv preadv2 pwrite64 pwritev pwritev2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
@@ -145,6 +148,9 @@ func (t *tracer) isOwnDisk(link string) bool {
 func (t *tracer) read(th *thread, result int64) {
 	t.used(th, result, 0)
 	t.readSignals(th, result)
+	if result >= atomicWrite && uint64(result) < th.args[2] && isEndless(th.file(th.int(0))) {
+		leftUnread(2)(t, th, result)
+	}
 }
 
 func (t *tracer) listed(th *thread, result int64) {

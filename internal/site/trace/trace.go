@@ -169,6 +169,9 @@ func (r *Run) serveUntil(done func() bool) {
 				_ = ptrace(unix.PTRACE_DETACH, c.thread, 0, uintptr(c.status.StopSignal()))
 			case c.status.Stopped():
 				r.tracer.stopped(c.thread, c.status)
+				if c.status>>16 == unix.PTRACE_EVENT_STOP && c.status.StopSignal() == unix.SIGTRAP { // or it is new
+					nudge(r.Continued)
+				}
 			default:
 				r.gone(c)
 			}
@@ -178,7 +181,11 @@ func (r *Run) serveUntil(done func() bool) {
 
 // changes waits for the next, and returns none if no process is left. wait4 favours some threads, so among many it takes all that are waiting.
 func (r *Run) changes(found []change) []change {
-	for flags := unix.WALL | unix.WCONTINUED; ; flags |= unix.WNOHANG {
+	flags := unix.WALL
+	if r.tracer == nil { // a tracer would take that news from the real parent
+		flags |= unix.WCONTINUED
+	}
+	for ; ; flags |= unix.WNOHANG {
 		var status unix.WaitStatus
 		var usage unix.Rusage
 		thread, err := unix.Wait4(-1, &status, flags, &usage)
@@ -301,7 +308,7 @@ type thread struct {
 	narrow  bool   // that call is a 32-bit program's
 	name    string // what it names, if that had to be read beforehand
 
-	remainder *remainder // of its last write
+	remainder *remainder // of its last call
 }
 
 func newTracer(opts Options, dir string) *tracer {
@@ -381,7 +388,7 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 		if t.admits(th, signal) {
 			pass = signal
 		}
-		th.interrupted(signal, pass != 0)
+		t.interrupted(th, signal, pass != 0)
 	}
 	if t.lend(th, pass) {
 		return

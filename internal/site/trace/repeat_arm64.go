@@ -1,0 +1,4 @@
+package trace
+
+// repeatCall cannot: the result has taken the place of the call's first argument.
+func repeatCall(*thread) {}
