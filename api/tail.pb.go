@@ -361,7 +361,8 @@ type TailAck struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Appends       uint64                 `protobuf:"varint,1,opt,name=appends,proto3" json:"appends,omitempty"`                         // how many of this call's are synced
 	Held          uint64                 `protobuf:"varint,2,opt,name=held,proto3" json:"held,omitempty"`                               // it has the leader's log up to this index; 0 if the last of them did not say
-	WantsState    bool                   `protobuf:"varint,3,opt,name=wants_state,json=wantsState,proto3" json:"wants_state,omitempty"` // its entries have outgrown its state
+	WantsState    bool                   `protobuf:"varint,3,opt,name=wants_state,json=wantsState,proto3" json:"wants_state,omitempty"` // its entries have outgrown its state, and it has room for the next
+	Short         bool                   `protobuf:"varint,4,opt,name=short,proto3" json:"short,omitempty"`                             // its disk could not take the log much further
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +414,13 @@ func (x *TailAck) GetHeld() uint64 {
 func (x *TailAck) GetWantsState() bool {
 	if x != nil {
 		return x.WantsState
+	}
+	return false
+}
+
+func (x *TailAck) GetShort() bool {
+	if x != nil {
+		return x.Short
 	}
 	return false
 }
@@ -515,12 +523,13 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05claim\x18\x02 \x01(\v2\x15.tess.v1.TailStandingR\x05claim\x120\n" +
 	"\tcommitted\x18\x03 \x01(\v2\x12.tess.v1.TailPointR\tcommitted\x12(\n" +
 	"\x05after\x18\x04 \x01(\v2\x12.tess.v1.TailPointR\x05after\x12,\n" +
-	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\"X\n" +
+	"\aentries\x18\x05 \x03(\v2\x12.tess.v1.TailEntryR\aentries\"n\n" +
 	"\aTailAck\x12\x18\n" +
 	"\aappends\x18\x01 \x01(\x04R\aappends\x12\x12\n" +
 	"\x04held\x18\x02 \x01(\x04R\x04held\x12\x1f\n" +
 	"\vwants_state\x18\x03 \x01(\bR\n" +
-	"wantsState\"\x93\x01\n" +
+	"wantsState\x12\x14\n" +
+	"\x05short\x18\x04 \x01(\bR\x05short\"\x93\x01\n" +
 	"\bTailPart\x121\n" +
 	"\bstanding\x18\x01 \x01(\v2\x15.tess.v1.TailStandingR\bstanding\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12\x10\n" +

@@ -236,6 +236,8 @@ func (svc *Server) CheckDisk() error {
 	free, wanted, err := svc.Disk()
 	if err == nil && free < wanted {
 		return record.Refuse(record.ErrFull, "the matchmaker has %s of disk left, which it keeps for accepted jobs", units.Size(free).Human())
+	} else if err == nil && svc.Room != nil {
+		return svc.Room()
 	}
 	return err
 }

@@ -36,6 +36,7 @@ type Config struct {
 	Directory func() *api.Directory      // the logged one, which may be newer than the node's
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	Receipts  *receipts.Checker
+	Room      func() error // if set, it may refuse new work for lack of room elsewhere
 }
 
 // A Server is shared by all the services, so that they draw on one budget.

@@ -112,7 +112,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 			}
 			stuck.Heard()
 			wantsState.Store(ack.WantsState)
-			f.acked(f.office, f.name, ack.Held)
+			f.acked(f.office, f.name, ack)
 		}
 	})
 	calls.Go(func() error { return f.send(ctx, stream, after, &wantsState) })

@@ -41,6 +41,7 @@ type store struct {
 	approved bool  // it has had nothing against this leader
 	fenced   bool  // it has been claimed at some time
 	resumes  bool  // the leader's log has what it lacks
+	short    bool  // of room
 	chosen   bool
 	held     uint64 // 0 unless it has acknowledged entries since it was claimed
 }
@@ -133,7 +134,7 @@ func objects(why error) bool {
 	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken}, func(e error) bool { return errors.Is(why, e) })
 }
 
-// choose picks the keepers: at different sites, and otherwise those that need no state to be sent.
+// choose picks the keepers: with room, at different sites, and otherwise those that need no state to be sent.
 func (o *office) choose() {
 	var left []*store
 	for _, s := range o.stores {
@@ -145,7 +146,7 @@ func (o *office) choose() {
 	}
 	sites := map[string]bool{}
 	rank := func(s *store) (rank int) {
-		for _, worse := range []bool{s.node.Draining, sites[s.node.Site], s.held == 0 && !s.resumes, !s.chosen, s.node.Region != ""} {
+		for _, worse := range []bool{s.short, s.node.Draining, sites[s.node.Site], s.held == 0 && !s.resumes, !s.chosen, s.node.Region != ""} {
 			if rank *= 2; worse {
 				rank++
 			}
@@ -192,7 +193,18 @@ func limit(small bool, committed uint64) uint64 {
 }
 
 // acked notes how far a store has this leader's log.
-func (o *office) acked(name string, held uint64) { o.store(name).held = held }
+func (o *office) acked(name string, ack *api.TailAck) {
+	s := o.store(name)
+	if s.held = ack.Held; s.short != ack.Short {
+		s.short = ack.Short
+		o.choose()
+	}
+}
+
+// cramped reports whether the log must grow no more than it has to, for lack of room on the stores.
+func (o *office) cramped() bool {
+	return o.count(func(s *store) bool { return s.chosen && s.short }) > 0 && o.count(func(s *store) bool { return s.chosen && !s.short }) < o.needed()
+}
 
 // needed is how many stores must have an entry before it is told. With one alone, its disk might be the one that is old at a restore.
 func (o *office) needed() int { return min(2, len(o.stores)) }
@@ -229,7 +241,7 @@ func (o *office) stalled() error {
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
 	case o.count(hopeful) < o.needed(), o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
-		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, with empty folders if their disks are lost: %s", o.troubles(failed))
+		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, make room on them, or add new ones: %s", o.troubles(failed))
 	}
 	return nil
 }

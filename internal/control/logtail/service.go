@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/tail"
@@ -25,6 +26,8 @@ const (
 	// review is how often the leader looks at what changes by itself: the directory and the ledger.
 	review = 50 * time.Millisecond
 )
+
+const crampedText = "the stores have too little room for the queue to grow: remove outputs with `tess rm`, or add stores"
 
 var errSlow = errors.New("the matchmakers confirm nothing until the stores have a copy, and those are behind")
 
@@ -75,10 +78,10 @@ func (s *Service) update(o *office, fn func()) {
 }
 
 // acked is update for what happens with every entry, and matters to others only if more may be told.
-func (s *Service) acked(o *office, store string, held uint64) {
+func (s *Service) acked(o *office, store string, ack *api.TailAck) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	o.acked(store, held)
+	o.acked(store, ack)
 	if before := o.held; o.advance() > before {
 		s.wake()
 	}
@@ -145,6 +148,16 @@ func (s *Service) Stalled() error {
 	return o.stalled()
 }
 
+// Room refuses new work while the stores have little room for the log. With none, not even a removal of outputs could be confirmed.
+func (s *Service) Room() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if o := s.office; o != nil && o.cramped() {
+		return record.Refuse(record.ErrFull, crampedText)
+	}
+	return nil
+}
+
 // Problems lists what `tess grid` is to say. behind is that too few stores have the log, which passes by itself if they are up.
 func (s *Service) Problems() (problems []string, behind string) {
 	s.mu.Lock()
@@ -159,6 +172,9 @@ func (s *Service) Problems() (problems []string, behind string) {
 	if objections := o.troubles(objects); objections != "" {
 		problems = []string{fmt.Sprintf("%s. If these matchmakers are the right ones, stop such a store and delete %q and %q in its folder",
 			objections, tail.Folder, node.HistoryFile)}
+	}
+	if o.cramped() {
+		problems = append(problems, crampedText)
 	}
 	if !o.keeping() {
 		behind = "fewer than two stores have the matchmakers' log so far"

@@ -263,7 +263,7 @@ func (w *world) feed(l *leader, store *simStore) {
 		}
 	case len(s.acks) > 0 && w.rand.IntN(2) == 0:
 		if s.claimed {
-			o.acked(name, s.acks[0].Held)
+			o.acked(name, s.acks[0])
 		} else {
 			s.claimed, s.after = true, o.resume(s.standing, l.holds)
 			o.claimed(name, s.after != nil)

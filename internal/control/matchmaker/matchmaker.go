@@ -100,7 +100,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{
-		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive, Receipts: receipts,
+		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive, Receipts: receipts, Room: tail.Room,
 		Known:     known,
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})

@@ -45,6 +45,7 @@ type Config struct {
 	Archive   *accounting.Archive
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	Receipts  *receipts.Checker
+	Room      func() error // if set, it may refuse new work for lack of room elsewhere
 }
 
 // A Service serves the API.
@@ -67,7 +68,7 @@ func New(cfg Config) *Service {
 	n := cfg.Node
 	svc := &Service{
 		Config: cfg,
-		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts}),
+		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts, Room: cfg.Room}),
 		stores: storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
 		trees:  newTaskSet(), starts: newTaskSet(),
 	}

@@ -128,9 +128,19 @@ func (d *Disk) entriesSize() (size int64) {
 // entriesLimit keeps the states that a leader sends to half the bytes of its log.
 func (d *Disk) entriesLimit() int64 { return max(leastEntries, 2*d.stateSize) }
 
+// nextState is the room that the next state may take, if all the entries have added to it.
+func (d *Disk) nextState() int64 { return d.stateSize + d.entriesSize() }
+
 // Headroom is how much more of the disk may come to be needed: the entries at their limit, some more, and the next state.
 func (d *Disk) Headroom() int64 {
-	return max(d.entriesLimit()-d.entriesSize(), 0) + d.entriesLimit()/2 + d.stateSize
+	return max(d.entriesLimit()-d.entriesSize(), 0) + d.entriesLimit()/2 + d.nextState()
+}
+
+// Weigh corrects an acknowledgement by the bytes that the disk has free, of so many. A store leaves the headroom free of objects, and
+// twice this margin. What is left when the log has eaten into that is for the entries that remove outputs, and no state may take it.
+func (d *Disk) Weigh(ack *api.TailAck, free, total int64) {
+	margin := min(max(total/400, 8<<20), 2<<30)
+	ack.Short, ack.WantsState = free < d.Headroom()+margin, ack.WantsState && free > d.nextState()+margin/2
 }
 
 // Refused reports whether an error of Append or Rebase has left the Disk fit for use.

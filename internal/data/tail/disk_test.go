@@ -154,3 +154,25 @@ func TestDamageIsFoundAndALeaderMendsIt(t *testing.T) {
 		}
 	}
 }
+
+// Objects have taken all that they may, and the log grows until the store says that it is short.
+func TestAStoreIsShortWhileItStillHasRoomToConfirmARemoval(t *testing.T) {
+	const total, reserve, entry = 300 << 20, 16 << 20, 2 << 20
+	f := newFeed(t)
+	_, size := f.files()
+	room, state := size+f.Headroom()+reserve, 0
+	for ack := new(api.TailAck); !ack.Short; {
+		ack, state = f.add(entry), state+entry
+		_, size = f.files()
+		if f.Weigh(ack, room-size, total); ack.WantsState {
+			size += int64(state) // beside the last, for a moment
+			f.rebase(state)
+		}
+		if room-size < leastEntries {
+			t.Fatalf("only %d bytes are left", room-size)
+		}
+	}
+	if state == entry {
+		t.Error("it is short from the start")
+	}
+}

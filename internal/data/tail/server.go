@@ -156,7 +156,15 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			batch = append(batch, <-arrived)
 		}
 		var ack *api.TailAck
-		if err := s.use(ctx, func(d *Disk) (err error) { ack, err = d.Append(batch...); return err }); err != nil {
+		err := s.use(ctx, func(d *Disk) (err error) {
+			if ack, err = d.Append(batch...); err != nil {
+				return err
+			}
+			disk, err := vfs.Default.GetDiskUsage(s.dir)
+			d.Weigh(ack, int64(disk.AvailBytes), int64(disk.TotalBytes))
+			return err
+		})
+		if err != nil {
 			return err
 		}
 		appends += ack.Appends

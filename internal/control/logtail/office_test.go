@@ -1,0 +1,97 @@
+package logtail
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+// following returns an office with a store at each of the sites, all of them claimed.
+func following(sites ...string) *office {
+	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, false)
+	var nodes []*api.Node
+	for i, site := range sites {
+		nodes = append(nodes, &api.Node{Name: fmt.Sprint(i), Site: site})
+	}
+	o.list(nodes)
+	for _, n := range nodes {
+		o.claimed(n.Name, false)
+	}
+	return o
+}
+
+func (o *office) expectKeepers(t *testing.T, want string) {
+	t.Helper()
+	var got []byte
+	for name := range o.stores {
+		if o.keeps(name) {
+			got = append(got, name...)
+		}
+	}
+	if slices.Sort(got); string(got) != want {
+		t.Errorf("the keepers are %s, not %s", got, want)
+	}
+}
+
+func TestThreeStoresAtThreeSitesKeepTheLogAndTheQuickestTwoDecide(t *testing.T) {
+	o := following("a", "a", "b", "b", "c", "c")
+	o.expectKeepers(t, "024")
+	for _, step := range []struct {
+		store      string
+		held, told uint64
+	}{{"0", 9, 0}, {"4", 1, 1}, {"2", 7, 7}, {"2", 12, 9}} {
+		if o.acked(step.store, &api.TailAck{Held: step.held}); o.advance() != step.told {
+			t.Errorf("after %+v it tells up to %d", step, o.held)
+		}
+	}
+	o.lost("2", errors.New("no answer"))
+	o.expectKeepers(t, "034")
+	o.acked("3", &api.TailAck{Held: 12})
+	o.claimed("2", true)
+	o.expectKeepers(t, "034")
+}
+
+func TestTheLogLeavesStoresThatAreShortAndOtherwiseStopsGrowing(t *testing.T) {
+	o := following("a", "b", "c", "d")
+	for i, cramped := range []bool{false, false, true} {
+		if o.acked(fmt.Sprint(i), &api.TailAck{Held: 5, Short: true}); o.cramped() != cramped {
+			t.Errorf("with %d stores short, cramped is %t", i+1, !cramped)
+		}
+	}
+	if !o.keeps("3") {
+		t.Error("the store that has room is not used")
+	}
+}
+
+// A store that was sent the new group's state would outrank one on which the old group has gone on.
+func TestARestoredGroupSendsNothingUntilEveryStoreIsClaimed(t *testing.T) {
+	o := following("a", "b")
+	o.ledger = &Ledger{Required: true, Succession: &Succession{Stores: []string{"0", "1", "2"}}}
+	o.list([]*api.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}})
+	if o.expectKeepers(t, ""); o.maySucceed() {
+		t.Error("it goes on without a store")
+	}
+	if o.claimed("2", false); !o.maySucceed() {
+		t.Error("it waits with all claimed")
+	}
+}
+
+// Two stores that have missed an entry must not outvote the two that were told of it.
+func TestASmallGroupNeedsAllStoresButOne(t *testing.T) {
+	o := following("a", "b")
+	o.doubted = true
+	o.list([]*api.Node{{Name: "0"}, {Name: "1"}, {Name: "2"}, {Name: "3"}})
+	for _, name := range []string{"0", "1", "2"} {
+		if o.mayClaim() || o.inOffice() {
+			t.Errorf("it goes on before it has heard store %s", name)
+		}
+		if err := o.judge(name, new(api.TailStanding), 3); err != nil {
+			t.Fatal(err)
+		}
+		o.claimed(name, false)
+	}
+	o.expectKeepers(t, "012")
+}
