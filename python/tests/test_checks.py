@@ -187,6 +187,8 @@ CASES = {
         "CUT = 1\nfn = lambda events: CUT\nafter = lambda task: globals().update(CUT=2)",
         "^gave 5$",
     ),
+    "all of the working folder": gives("len(os.listdir()) > 9", 1, "options = dict(send='.')"),
+    "a reduce of the user's": ("fn, options = len, dict(reduce=lambda a, b: a + b, chunk_size=100)", "^gave 3800$"),
     "no tracer": ("fn, options = len, dict(env={'TESS_TRACE': '0'})", UNCHECKED + ".* does not trace names"),
     "a histogram that is used again": (
         "H = np.zeros(4, int)\ndef fn(events):\n    H[:] = np.bincount(events.number.to_numpy() // 1000, minlength=4)\n"

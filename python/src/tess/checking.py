@@ -43,17 +43,17 @@ def repeat(work: parcel.Work, classes: dict[str, type], seen: Witness, watcher: 
 class Caller:
     """The session that called tess.map, as it was then. The methods from `_judge` on run in its waiting fork."""
 
-    def __init__(self, sent: Sent, send: list[str], env: Mapping[str, str]) -> None:
-        self._send, self._env = list(map(os.path.abspath, send)), env
-        self._classes, self._own = sent.classes, {*sent.sources, "__main__"}
-        self._files = [*self._send, *(os.path.abspath(s.file) for s in sent.sources.values() if s.file)]
+    def __init__(self, sent: Sent, env: Mapping[str, str]) -> None:
+        self._send, self._sources, self._env = sent.plan.layout.sent, sent.plan.sources, env
+        self._classes, self._own = sent.classes, {*self._sources, "__main__"}
         self._stamps, self._working, self._names = self._stamp(), os.getcwd(), set(os.listdir())
         self._lock, self._verdict = threading.Lock(), ("", "")
         self.fork: Connection | None = None
 
     def _stamp(self) -> set[object]:
         inner = (f"{folder}/{name}" for top in self._send for folder, _, names in os.walk(top) for name in names)
-        files = (path for path in (*self._files, *inner) if os.path.isfile(path) and "__pycache__" not in path)
+        paths = (*self._send, *inner, *(source.file or "" for source in self._sources.values()))
+        files = (path for path in paths if os.path.isfile(path) and "__pycache__" not in path)
         return {(path, os.path.getsize(path), os.path.getmtime(path)) for path in files}
 
     def leave_fork(self, work: parcel.Work, application: bytes) -> None:
@@ -115,9 +115,9 @@ class Caller:
         def as_in_a_job() -> Any:
             forks.shield()
             os.environ.update({name: text for name, text in self._env.items() if not _STARTING.fullmatch(name)})
-            for path in self._send:
+            for path, name in self._send.items():
                 with suppress(OSError):
-                    os.symlink(path, os.path.basename(path))
+                    os.symlink(path, name)
             return work(seen)
 
         return forks.run(as_in_a_job, seconds)

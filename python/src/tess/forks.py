@@ -16,7 +16,7 @@ from multiprocessing.connection import Connection, Pipe
 from pathlib import Path
 from typing import Any
 
-from tess.places import call, is_within, mount, unshare
+from tess.places import call, mount, unshare
 
 _MOUNT_SETATTR, _AT_RECURSIVE, _READ_ONLY = 442, 0x8000, (ctypes.c_uint64 * 4)(1)
 
@@ -113,7 +113,7 @@ def leave(work: Callable[..., Any]) -> Connection:
 
 def shield() -> None:
     """Keep this process's writes from the machine's files. Those to the usual places go to memory, and others fail."""
-    working, covered = os.getcwd(), list[str]()
+    working = os.getcwd()
     folders = {os.path.realpath(f) for f in (working, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
     try:
         unshare()
@@ -121,13 +121,10 @@ def shield() -> None:
         mount("tess", "/dev/shm", 0, "tmpfs")
     except OSError as error:
         raise Failed(f"cannot be run, since this machine could not keep its writes from your files ({error})") from None
-    for folder in sorted(folders):
+    for folder, real in [(name, os.open(name, os.O_PATH)) for name in sorted(filter(os.path.isdir, folders))]:
         with suppress(OSError):  # it has mounts in it
-            if not is_within(folder, covered):
-                os.chdir(folder)
-                upper, work = (tempfile.mkdtemp(dir="/dev/shm") for _ in range(2))
-                mount("tess", folder, 0, "overlay", f"userxattr,lowerdir=.,upperdir={upper},workdir={work}")
-                covered.append(folder)
+            upper, work = (tempfile.mkdtemp(dir="/dev/shm") for _ in range(2))
+            mount("tess", folder, 0, "overlay", f"userxattr,lowerdir=/dev/fd/{real},upperdir={upper},workdir={work}")
     os.chdir(working)
     if not os.access(tempfile.gettempdir(), os.W_OK):
         tempfile.tempdir = os.environ["TMPDIR"] = "/dev/shm"

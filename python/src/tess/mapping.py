@@ -179,7 +179,7 @@ def map(
     application, contents = parcel.write(work, sent, repeatable=bool(options.get("key")))
     if setup:  # only now, since a job runs it on what was sent
         setup()
-    caller = checking.Caller(contents, sent, options.get("env", {}))
+    caller = checking.Caller(contents, options.get("env", {}))
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, parcel.NAME).write_bytes(application)
         given["send"] = [Path(folder, parcel.NAME), *sent]

@@ -57,7 +57,10 @@ def _follow(path: str, links: dict[str, str]) -> None:
 
 
 def layout(send: Iterable[str], sources: Iterable[Source]) -> Layout:
-    names = {os.path.join(os.getcwd(), path): os.path.basename(os.path.abspath(path)) for path in send}
+    names: dict[str, str] = {}
+    for path in (os.path.join(os.getcwd(), path.rstrip("/")) for path in send):
+        is_spread = (name := os.path.basename(path)) in (".", "..")  # of which the contents arrive
+        names |= {os.path.join(path, name): name for name in os.listdir(path)} if is_spread else {path: name}
     found = Layout(os.getcwd(), os.path.expanduser("~"), {}, {})
     for path, name in sorted(names.items()):
         found.sent[os.path.realpath(path)] = found.sent[os.path.abspath(path)] = name

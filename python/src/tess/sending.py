@@ -160,7 +160,7 @@ def _plan(load: _Load, own: dict[str, ModuleType], send: Sequence[str]) -> Plan:
 class Sent(NamedTuple):
     data: bytes  # what receiving.loads takes
     classes: dict[str, type]  # those that are in it, by their ids
-    sources: dict[str, modules.Source]
+    plan: Plan
 
 
 def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has_setup: bool = False) -> Sent:
@@ -174,14 +174,13 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
     with _by_value(own):
         load = _gather(last, own, has_setup)
         plan, values = _plan(load, own, send), load.values
-        sources, imported = plan.sources, plan.imported
-        for name in imported:
+        for name in plan.imported:
             unnamed = [(key, item) for key, item in globals_of(own[name]) if (name, key) not in values]
-            values |= {(name, key): item for key, item in as_written(sources[name], unnamed)}
+            values |= {(name, key): item for key, item in as_written(plan.sources[name], unnamed)}
         values = {names: item for names, item in values.items() if names not in plan.flags}
         pickler = Pickler(out, own, repeatable, load.left)
         pickler.dump((plan, len(values)))
-        for name in (*imported, "__main__"):  # one at a time, since making a value may need those before it
+        for name in (*plan.imported, "__main__"):  # one at a time, since making a value may need those before it
             for key, _ in globals_of(sys.modules[name]):
                 if (name, key) in values:
                     pickler.dump((name, key))
@@ -190,4 +189,4 @@ def dumps(value: object, send: Sequence[str] = (), repeatable: bool = False, has
         subclasses = sorted(load.subclasses, key=lambda pair: (order.get(id(pair[0]), ""), repr(pair[0])))
         pickler.dump((last, subclasses))
         pickler.dump(pickler.script.copy())
-    return Sent(out.getvalue(), pickler.classes, sources)
+    return Sent(out.getvalue(), pickler.classes, plan)

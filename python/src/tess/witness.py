@@ -105,7 +105,7 @@ class Watcher:
     """Notes which instructions of own code have run, and what each own function holds when it first returns."""
 
     def __init__(self, own: Container[str]) -> None:
-        self.reached: set[int] = set()
+        self.reached, self._now = set[int](), set[int]()  # by all calls, and by the latest
         self._own, self._seconds = own, 0.0
         self._probes: Probes = {}
         self._returned: set[CodeType] = set()
@@ -129,7 +129,7 @@ class Watcher:
         return frame.f_globals.get("__name__") in self._own
 
     def _step(self, code: CodeType, offset: int) -> None:
-        self.reached.add(zlib.crc32(f"{code.co_qualname} {code.co_firstlineno} {len(code.co_code)} {offset}".encode()))
+        self._now.add(zlib.crc32(f"{code.co_qualname} {code.co_firstlineno} {len(code.co_code)} {offset}".encode()))
 
     def _end(self, frame: FrameType, returned: object) -> None:
         if (code := frame.f_code) in self._returned or code.co_name in ("<module>", "<genexpr>"):
@@ -163,8 +163,7 @@ class Watcher:
             self._returned, self._seconds = set(), -math.inf
             if sys.version_info >= (3, 12):
                 sys.monitoring.restart_events()
-        before, self._probes, start = self.reached.copy(), {}, time.monotonic()
-        self.reached.add(0)  # for the call itself, which may run no own code
+        self._now, self._probes, start = {0}, {}, time.monotonic()  # 0 is the call itself, which may run no own code
         self._until = start + _TRACED_SECONDS - self._seconds
         if is_tracing := sys.version_info < (3, 12) and self._seconds < _TRACED_SECONDS:
             sys.settrace(self._trace)
@@ -174,4 +173,5 @@ class Watcher:
             if is_tracing:
                 sys.settrace(None)
                 self._seconds += time.monotonic() - start
-        return answer, frozenset(self.reached - before), self._probes
+        self.reached |= (new := frozenset(self._now - self.reached))
+        return answer, new, self._probes
