@@ -123,6 +123,7 @@ class Inputs(Needs, total=False):
     files_per_job: int
     size_per_job: str
     max_jobs: int
+    priority: int
     entries_per_step: int
     save_every: str
     after: Task | int | Sequence[Task | int]
