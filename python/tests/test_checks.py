@@ -36,6 +36,7 @@ FILES = {
     "cached.py": "import functools\n@functools.cache\ndef cuts(): return {'pt': 10}",
     "table.py": "GAIN = int(open('a.dat').read())",
     "twice.py": "import os\nHAS = os.path.exists('a.dat')\ndef has(): return os.path.exists('a.dat')",
+    "deep/er/other": "",
     "deep/er/beside.py": "import os\ndef has(): return os.path.exists(os.path.dirname(__file__) + '/../../a.dat')",
 }
 HEAD = """\
@@ -76,7 +77,9 @@ CASES = {
     "the home folder": lacks("os.path.exists(os.path.expanduser('~/table'))", "tilde/table"),
     "a part of a pattern": lacks("glob.glob('*.dat')[1:]", "b.dat", "options = dict(send='a.dat')"),
     "a listing": lacks("'b.txt' in os.listdir('sf')", "sf/b.txt", "options = dict(send='sf/a.txt')"),
-    "a name above a module": lacks("beside.has()", "a.dat", "from deep.er import beside"),
+    "a name above a module": lacks(
+        "beside.has()", "a.dat", "from deep.er import beside\noptions = dict(send=beside.__file__)"
+    ),
     "a name that an import has missed too": lacks("twice.has()", "a.dat", "import twice"),
     "a file that decides a setting": lacks("math.cut > 20 and decided", "a.dat", "import decided, math"),
     "a module in the caller's folder": lacks(
@@ -189,11 +192,14 @@ CASES = {
     ),
     "all of the working folder": gives("len(os.listdir()) > 9", 1, "options = dict(send='.')"),
     "a reduce of the user's": ("fn, options = len, dict(reduce=lambda a, b: a + b, chunk_size=100)", "^gave 3800$"),
+    "a helper in another Python": gives(
+        "subprocess.call([sys.executable, 'deep/er/beside.py']) + 1", 1, "options = dict(send='deep/er/beside.py')"
+    ),
     "no tracer": ("fn, options = len, dict(env={'TESS_TRACE': '0'})", UNCHECKED + ".* does not trace names"),
     "a histogram that is used again": (
-        "H = np.zeros(4, int)\ndef fn(events):\n    H[:] = np.bincount(events.number.to_numpy() // 1000, minlength=4)\n"
+        "H = np.zeros(4, int)\ndef fn(events):\n    H[:] = np.bincount(events.number.to_numpy() // 100 % 4, minlength=4)\n"
         "    return H\noptions = dict(chunk_size=100)",
-        r"^gave \[1000 1000 1000  800\]$",
+        r"^gave \[1000 1000  900  900\]$",
     ),
     "an array for each event": (
         "fn = lambda events: {'x': events.number.to_numpy()[::2]}\noptions = dict(entries_per_step=100)",

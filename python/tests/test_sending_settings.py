@@ -1,9 +1,11 @@
 """What own modules set in packages is in force in a job, or the job fails by name."""
 
+import os
+import sys
 from importlib.util import find_spec
 
 import pytest
-from test_sending import SEND, UNKEYED, python, with_files
+from test_sending import SEND, UNKEYED, in_job, python, with_files
 from test_sending_limits import both
 
 ROOT = """\
@@ -138,6 +140,14 @@ def test_a_setting_that_the_script_has_made_is_noticed(tmp_path, script):
 def test_a_job_has_the_callers_settings(tmp_path, module, script):
     expected, got = both(tmp_path, module, script)
     assert got == expected
+
+
+def test_a_job_registers_vector_if_the_script_has(tmp_path):
+    stand_in = "_awkward_registered = False\ndef register_awkward(): globals().update(_awkward_registered=True)"
+    files = {"site-packages/vector.py": stand_in}
+    script = "import sys\nsys.path.append('site-packages')\nimport vector\nvector.register_awkward()\n"
+    with_files(tmp_path, script + "fn = lambda: vector._awkward_registered", files, files)
+    assert in_job(tmp_path, inside="job", PYTHONPATH=os.pathsep.join(["site-packages", *sys.path])) == "True\n"
 
 
 ROOTS = """\

@@ -27,14 +27,15 @@ class Ledger:
 
     def __init__(self, stand_ins: dict[str, str], layout: Layout, code: Iterable[str]) -> None:
         """`code` has the user's source files, which warnings look for."""
-        self._file, self._offset = os.environ.get("TESS_LEDGER", ""), 0
-        self._stand_ins, self._working, self._start = stand_ins, layout.working, os.getcwd()
+        self._file, self._offset = os.environ.pop("TESS_LEDGER", ""), 0
+        self._stand_ins, self._working = stand_ins, layout.working
         self.names, self._starts = set[str](), set[str]()
         self._whole = [*_STATE, *(os.path.join(layout.working, file) for file in code if file)]
         self._whole += [path for path in layout.sent if os.path.exists(path)]
         self.imported, self.kept = set[Lack](), set[Lack]()  # what the imports lacked, and those of it that count
         self._records: set[tuple[str, str]] = set()
-        self._searched: set[str] = set()  # the folders that were listed to find a module or match a pattern
+        # These are listed for a module or a pattern. ROOT and other Pythons do that with the first ones as they start.
+        self._searched = {layout.working, *(os.path.dirname(path) for path in layout.sent if path.endswith(".py"))}
         self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
         self.lacks(forget=True)
         sys.addaudithook(self._audit)
@@ -66,7 +67,7 @@ class Ledger:
             folder, caller = os.path.abspath(os.fsdecode(arguments[0] or ".")), sys._getframe(1)
             asker = f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"
             is_search = re.match(r"glob |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)", asker)
-            self._searched.add(folder) if is_search else self._records.add(("l", folder))
+            self._searched.add(self._at_home(folder)) if is_search else self._records.add(("l", folder))
 
     def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> None:
         """Note a module that no other finder has."""
@@ -93,8 +94,7 @@ class Ledger:
         self._read()
         records, searched = self._records.copy(), self._searched.copy()
         try:
-            # ROOT and other Pythons list the working folder as they start.
-            return self.kept.union(self._judge(records, {*searched, self._start}))
+            return self.kept.union(self._judge(records, searched))
         finally:
             os.path.exists("/tess-ledger-anew") if forget else None  # has the tracer record each name once more
             self._read()  # what this itself has looked at
@@ -109,7 +109,7 @@ class Ledger:
                 yield glob.escape(theirs), frozenset(), 0
             elif kind == "G":
                 yield theirs, frozenset(self._at_home(os.path.normpath(p)) for p in glob.glob(path, recursive=True)), 0
-            elif (kind == "l" or (kind == "L" and path not in searched)) and path not in made:
+            elif (kind == "l" or (kind == "L" and theirs not in searched)) and path not in made:
                 with suppress(OSError):
                     found = frozenset(os.path.join(theirs, name) for name in os.listdir(path))
                     yield os.path.join(glob.escape(theirs), "*"), found, os.stat(path).st_ino

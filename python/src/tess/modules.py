@@ -7,7 +7,6 @@ import linecache
 import os
 import site
 import sys
-import sysconfig
 import threading
 from collections.abc import Iterator, Sequence
 from importlib.abc import Loader, MetaPathFinder
@@ -43,7 +42,7 @@ def _recorded(folder: Path) -> frozenset[str]:
 
 
 def _installed(path: str) -> bool:
-    places = [sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages(), "/cvmfs/"]
+    places = [os.path.dirname(os.__file__), *site.getsitepackages(), site.getusersitepackages(), "/cvmfs/"]
     places += [os.path.join(root, "lib", "") for root in [os.environ.get("ROOTSYS")] if root]
     if path.startswith(tuple(places)) or {"site-packages", "dist-packages"} & set(Path(path).parts):
         return True

@@ -69,7 +69,12 @@ def _root(root: Any) -> Iterator[_Setting]:
             yield _Setting(f"{kind}.{name}", default, functools.partial(option, read, default), write)
 
 
-_PACKAGES = {"numpy": _numpy, "decimal": _decimal, "ROOT": _root}
+def _vector(vector: Any) -> Iterator[_Setting]:
+    is_registered = functools.partial(vars(vector).get, "_awkward_registered", False)
+    yield _Setting("awkward", False, is_registered, lambda wanted: wanted and vector.register_awkward())
+
+
+_PACKAGES = {"numpy": _numpy, "decimal": _decimal, "vector": _vector, "ROOT": _root}
 
 
 def _is_started(package: str) -> bool:

@@ -4,12 +4,10 @@ import atexit
 import dis
 import functools
 import math
-import os
 import pickle
 import platform
 import random
 import sys
-import time
 import zlib
 from collections.abc import Callable, Container
 from contextlib import suppress
@@ -21,7 +19,7 @@ from tess.ledger import Lack
 
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
-_TRACED_SECONDS = 2  # in Python 3.11, which can only watch code by slowing it down
+_TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
 Probes: TypeAlias = dict[str, tuple[dict[str, float], dict[str, float]]]
 """By own function and the texts given to it, the sizes of its arguments and other values as it first returned."""
@@ -73,7 +71,7 @@ def machine() -> str:
     """Return what decides how numbers are rounded."""
     core = sys.modules.get("numpy._core._multiarray_umath") or sys.modules.get("numpy.core._multiarray_umath")
     features = sorted(name for name, has in getattr(core, "__cpu_features__", {}).items() if has)
-    return repr([platform.machine(), os.confstr("CS_GNU_LIBC_VERSION"), sys.modules["numpy"].__version__, features])
+    return repr([platform.machine(), platform.libc_ver(), sys.modules["numpy"].__version__, features])
 
 
 def randomness(states: list[Any] | None = None) -> list[Any]:
@@ -106,7 +104,7 @@ class Watcher:
 
     def __init__(self, own: Container[str]) -> None:
         self.reached, self._now = set[int](), set[int]()  # by all calls, and by the latest
-        self._own, self._seconds = own, 0.0
+        self._own, self._left = own, float(_TRACED)
         self._probes: Probes = {}
         self._returned: set[CodeType] = set()
         if sys.version_info >= (3, 12):
@@ -149,29 +147,28 @@ class Watcher:
             self._probes[f"{code.co_qualname}({texts})"] = next(sizes), next(sizes)
 
     def _trace(self, frame: FrameType, event: str, returned: object) -> Any:
+        self._left -= 1
+        if self._left < 0:
+            return sys.settrace(None)
         if event == "call" and not self._is_own(frame):
             return None
-        if time.monotonic() > self._until:
-            return sys.settrace(None)
-        frame.f_trace_opcodes = True
+        frame.f_trace_lines, frame.f_trace_opcodes = False, self._left < math.inf
         self._end(frame, returned) if event == "return" else self._step(frame.f_code, frame.f_lasti)
         return self._trace
 
     def call(self, function: Callable[[], Any], afresh: bool = False) -> tuple[Any, frozenset[int], Probes]:
         """Return a function's answer, and the instructions and probes that are new, or `afresh` all its probes."""
         if afresh:
-            self._returned, self._seconds = set(), -math.inf
+            self._returned, self._left = set(), math.inf
             if sys.version_info >= (3, 12):
                 sys.monitoring.restart_events()
-        self._now, self._probes, start = {0}, {}, time.monotonic()  # 0 is the call itself, which may run no own code
-        self._until = start + _TRACED_SECONDS - self._seconds
-        if is_tracing := sys.version_info < (3, 12) and self._seconds < _TRACED_SECONDS:
+        self._now, self._probes = {0}, {}  # 0 is the call itself, which may run no own code
+        if is_tracing := sys.version_info < (3, 12) and self._left > 0:
             sys.settrace(self._trace)
         try:
             answer = function()
         finally:
             if is_tracing:
                 sys.settrace(None)
-                self._seconds += time.monotonic() - start
         self.reached |= (new := frozenset(self._now - self.reached))
         return answer, new, self._probes
