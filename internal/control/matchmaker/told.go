@@ -2,6 +2,7 @@ package matchmaker
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -13,7 +14,11 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 )
+
+// maxDiscarded is past the largest request.
+const maxDiscarded = 1 << 30
 
 // A keeper is what onceKept needs of logtail.Service.
 type keeper interface {
@@ -59,6 +64,8 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 			h.ServeHTTP(checkedWriter{w, func() error { _ = tail.Await(r.Context()); return nil }}, r)
 		case waits:
 			if err := tail.Stalled(); err != nil { // so that what is refused for long has no effect
+				// A caller whose body is left unread sees a broken connection, and not the cause.
+				_, _ = io.CopyN(io.Discard, node.Unstalled(w, r, dial.MatchmakerSilence), maxDiscarded)
 				refuse(err)
 				return
 			}

@@ -44,8 +44,11 @@ func TestNothingIsToldThatTheStoresLack(t *testing.T) {
 	} {
 		for what, answer := range answers {
 			for _, tail := range []fakeTail{{kept: true}, {}, {stalled: true}} {
-				w, ran := httptest.NewRecorder(), false
-				onceKept(&tail, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { ran = true; answer(w) })).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, nil))
+				w, ran, body := httptest.NewRecorder(), false, strings.NewReader("request")
+				onceKept(&tail, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { ran = true; answer(w) })).ServeHTTP(w, httptest.NewRequest(http.MethodPost, path, body))
+				if !ran && body.Len() > 0 {
+					t.Errorf("%s was refused unread", path)
+				}
 				refused := w.Code == http.StatusServiceUnavailable && strings.Contains(w.Body.String(), errNotKept.Error())
 				if refused != (held && !tail.kept) || refused && strings.Contains(w.Body.String()+w.Header().Get("News"), "news") || ran == (held && tail.stalled) {
 					t.Errorf("%s with %s and %+v: ran is %t, and the answer %d %v %q", path, what, tail, ran, w.Code, w.Header(), w.Body)

@@ -188,6 +188,9 @@ func (d *Disk) write(records []byte, top *api.TailPoint) error {
 	}
 	s := &d.segments[len(d.segments)-1]
 	if _, err := d.current.WriteAt(records, s.size); err != nil {
+		if fresh { // or each try on a full disk would leave a file
+			err = errors.Join(err, d.fs.Remove(d.segmentPath(*s)))
+		}
 		return err
 	}
 	if err := d.current.SyncData(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/api"
 )
@@ -174,5 +175,29 @@ func TestAStoreIsShortWhileItStillHasRoomToConfirmARemoval(t *testing.T) {
 	}
 	if state == entry {
 		t.Error("it is short from the start")
+	}
+}
+
+func TestAppendsThatFailLeaveNothing(t *testing.T) {
+	f := newFeed(t)
+	f.add(10)
+	before, _ := f.files()
+	full := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			return errorfs.ErrInjected
+		}
+		return nil
+	}))
+	for range 3 {
+		d, err := Open(full, f.dir)
+		f.check(err)
+		if _, err := d.Append(&api.TailAppend{Leader: f.leader, After: f.leader.At(2, f.last), Entries: []*api.TailEntry{{Term: 2}}}); err == nil || Refused(err) {
+			t.Errorf("the append gave %v", err)
+		}
+		d.Close()
+	}
+	f.reopen()
+	if after, _ := f.files(); len(after) != len(before) || f.Standing().GetLast().GetIndex() != f.last {
+		t.Errorf("it has %v and the files %v", f.Standing(), after)
 	}
 }
