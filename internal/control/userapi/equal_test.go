@@ -2,7 +2,11 @@ package userapi_test
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"testing"
+
+	"connectrpc.com/connect"
 
 	"example.org/tess/api"
 )
@@ -57,6 +61,15 @@ func TestCopiesThatAnOriginTellsApartAreFetchedWithAWarning(t *testing.T) {
 	for _, task := range []string{task, merged} {
 		g.says(`"trial/a" and "trial/b" of the dataset trial are equal (and 1 more files repeat another); they are copies`, "get", task, task)
 	}
+
+	// A fault costs time, and is no verdict.
+	g.Kill("origin-0")
+	_, err := g.Admin.WithPatience(0).Tasks.Show(t.Context(), &api.ShowRequest{Task: must(strconv.ParseUint(merged, 10, 64))(t), CompareInputs: true})
+	if connect.CodeOf(err) != connect.CodeUnavailable || !strings.Contains(err.Error(), "origin-0") {
+		t.Errorf("while the origin is down: %v", err)
+	}
+	must(0, g.Start("origin-0"))(t)
+	g.says("they are copies", "get", merged, "again")
 
 	// Now it may have been a link when it was read.
 	g.Write(g.Archive, "new", []byte("1\n"))
