@@ -205,7 +205,8 @@ func (w *world) mayStage(r *region, t *transfer) bool {
 func (w *world) store(r *region, id int32, p portion) {
 	c, f := r.touch(id), &w.files[id]
 	owner := c.cache
-	before, added := c.held.parts, w.blocks.add(f, &c.held, p)
+	before := c.held.parts
+	added := w.blocks.add(f, &c.held, p)
 	paid := added - w.blocks.add(f, &c.wanted, p)
 	owner.used, c.bytes, c.owed, r.backlog = owner.used+added, c.bytes+added, c.owed-paid, r.backlog-paid
 	if p.columns == nil || c.held.parts != before {

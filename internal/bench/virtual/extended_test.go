@@ -71,6 +71,20 @@ func play(t *testing.T, s *night, o Options) *Result {
 	return r
 }
 
+// Otherwise the scheduler would order the file for ever, and the cache would have nothing to fetch or to tell.
+func TestColumnsThatFillEveryBlockAreToldOfAsAWholeFile(t *testing.T) {
+	t.Parallel()
+	s := ample()
+	s.ColumnSets[0].Columns = nil
+	for i := 0; i < 50; i += 2 {
+		s.ColumnSets[0].Columns = append(s.ColumnSets[0].Columns, fmt.Sprint(i))
+	}
+	s.Jobs = s.Jobs[:2]
+	s.Jobs[0].Columns = "fifth"
+	s.Jobs[1].Task, s.Jobs[1].Inputs, s.Jobs[1].SubmitS = "later", s.Jobs[0].Inputs, 10
+	play(t, s, Options{})
+}
+
 // Region q has half of the slots and no data, and could draw on r's cache a hundred times as fast as that serves.
 func TestALenderSharesItsRateWithItsReaders(t *testing.T) {
 	t.Parallel()
