@@ -132,7 +132,7 @@ func uncompressed() connect.ClientOption { return connect.WithAcceptCompression(
 
 // store makes up an output, with the receipts of two stores.
 func (f *fleet) store(id *api.AttemptID) *api.Stored {
-	stored := &api.Stored{Object: api.AttemptObject(id), Size: 1} // no store has it, and the leader holds users whose outputs would not fit
+	stored := &api.Stored{Object: api.AttemptObject(id), Size: 1 << 20}
 	hash := sha256.Sum256([]byte(stored.Object))
 	stored.ManifestHash = hash[:]
 	for _, n := range f.stores {

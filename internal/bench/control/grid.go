@@ -104,7 +104,7 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 		return n, g.Start(name)
 	}
 	if err == nil {
-		n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Holdings: "made up"} })
+		n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Holdings: "made up", FreeBytes: 1 << 55} })
 		if role == api.Role_ROLE_STORE { // it has no outputs, but syncs the log as any store does
 			tail.Mount(n)
 		}
