@@ -12,4 +12,4 @@
 
 **Cost.** Tokens are about 35 bytes longer. Servers' calls carry a header, and each server saves a small file every 2 s while the log moves. A group of one or two holds users back for its first second after a restart. Speed is not measured.
 
-**What no fix can reach.** An early disk that hears no matchmaker and no server, and sees only undated tokens or ones older than itself, gets exactly the input of a real sole matchmaker that restarts. That one must serve, so this one does, and what it accepts is lost. No store obeys it.
+**What was left.** An early disk that heard no matchmaker and no server got exactly the input of a real sole matchmaker, and served. Now neither tells users anything until [stores have its log](../log-tail.md). Test: `e2e.TestAnEarlyDiskThatHearsNobodyConfirmsNothing`.

@@ -6,8 +6,8 @@
 
 **Cause.** The backup seemed too old for the level that the grid's age gives, so its restore jumped above that level, to which the next one returned.
 
-**Fix.** A counter that is below the level goes to it, whatever the backup's age. This was undone for dataset versions (2187), so for them the bug is open: their numbers can go down, and one can be used twice if the count, or a later restore, reaches those that were jumped to.
+**Fix.** A counter that is below the level goes to it, whatever the backup's age. This was undone for dataset versions (2187), so their numbers could go down. A restore now goes on from [the stores' copy of the log](../log-tail.md), whichever backup it is given. The flaw is left only for two restores in a row that do without that copy.
 
-**Test.** `queue.TestABackupWhoseTimeIsBehindSendsNoCounterBack`. What is open: `queue.TestABackupWhoseTimeIsBehindSendsNoVersionBack`.
+**Test.** `queue.TestABackupWhoseTimeIsBehindSendsNoCounterBack`, `e2e.TestARestoreForgetsNothing`.
 
 **Cost.** After a restore by a clock that was ahead, one made just as the true time catches up with it skips too little. A restore has always needed a right clock.

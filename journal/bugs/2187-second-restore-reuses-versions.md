@@ -1,4 +1,4 @@
-# 2187: a second restore can give a dataset version's number to other files (partly open)
+# 2187: a second restore can give a dataset version's number to other files
 
 **Found by** an independent model tester of the fixes to storage and restore.
 
@@ -6,8 +6,9 @@
 
 **Cause.** Since the fix of 2041 a counter below the grid's level goes to it, and the level of versions rises by only one in each second.
 
-**Fix.** That fix is undone for versions: the level must also leave room for the backup's age. It stays open if the backup is from before the burst, which it then cannot show. A faster level was ruled out: versions have 32 bits, which 10 a second would use up in 13 years.
+**Fix.** That fix is undone for versions: the level must also leave room for the backup's age. It stayed open if the backup is from before the burst, which it then cannot show. A faster level was ruled out: versions have 32 bits, which 10 a second would use up in 13 years.
+A restore now goes on from [the stores' copy of the log](../log-tail.md), and numbers simply continue. The flaw is left only for two restores in a row that do without that copy.
 
-**Test.** `queue.TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows`. What is open: `known-issues/2187-second-restore-reuses-versions.py`.
+**Test.** `queue.TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows`. `e2e.TestARestoreForgetsNothing`.
 
-**Cost.** 2041 is open again for versions alone.
+**Cost.** 2041 was open again for versions alone.

@@ -1,0 +1,79 @@
+# The stores keep the log's tail
+
+## The problem
+
+A restore began from a backup and forgot what followed. Four known bugs were that one fact: a job committed twice (112), versions were given twice (2041, 2187), and a disk from before
+the others joined took tasks that were then lost (102). Three rounds of clock arithmetic had each mended the last one's case (111, 1941, 2041, 2187). No arithmetic can bring back a commit,
+so the verdict itself has to be somewhere else before it is shown.
+
+## The design
+
+Stores follow the log without voting. The leader sends each entry to three, and no answer leaves until two have all that it can reflect. Its state goes there too, whenever the entries
+pass twice its size. A restore takes the furthest log of all the stores, as an election would. It is then a change of leader, so nothing jumps and running jobs run on.
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where to wait | Before applying an entry; in each handler; before an answer's first byte | The last. Holding back the apply would also stop stores from joining, so a grid that had lost them could never get others, and a new leader has applied entries as a follower anyway. One wrapper holds every call but a short list, so a new call is safe by default. |
+| Pilots | Tell them at once, and jump attempts and ids by an epoch; hold their news too | Hold it. Jumping needs a bound on what was not kept, and ends every running attempt. We first meant to hold only bindings, but a pilot that has been told to forget an attempt would be given it again. The pull itself succeeds, so leases outlive the stores' outage. |
+| What bounds the tail | A backup cuts it; the grid sends its own state | Its own state. Otherwise the tail grows when backups stop, and only the newest backup is of use. A backup is now only the key and a list of addresses, so one from release 0.4 does as well as any. |
+| When to send an entry | With Raft's own messages; after the commit | With them. An entry that is never committed may then be replayed, which its proposer was told could happen. A group of one or two sends after the commit: its disks may all be put back, and its next leader could not tell a told entry from an abandoned one. |
+| When to fence | In `restore`; when the restored group first leads | Then, by compare-and-swap on what `restore` saw. A drill beside a live grid is harmless, and a folder that the grid has overtaken says so. Nothing is sent until all stores are claimed, or a half-claimed group's state would outrank a further log. |
+| Telling two histories of one group apart | Terms and indexes; a digest of an entry; a list of leaders' runs in the state | The runs. An old disk that restarts a few times has the same terms, empty entries have the same digest, and a log gets compacted. |
+| Who calls | Stores call the restored matchmaker; `restore` calls the stores | `restore`. Stores do not know a new address, and a command that names the silent store is easier than a server that waits. It shows a signature of the authority, since its keys may all be retired. So a stolen backup can now read later keys; it could already pose as any server. |
+| How many a restore hears | A majority; all but one; all, unless named lost | All. One that is merely down and one whose disk is old may be the two that had an entry. |
+
+## A wrong choice: one store when the others are silent
+
+The first version went on with one store after 2 s without a second, so that outputs could be read while two of three stores were down. The argument was that a restore hears every store.
+The simulation showed the flaw twice, and we put it down to its fault budget, and excused it there. An independent model tester then showed it on processes in 15 s: two stores down, a task confirmed,
+the third's disk put back. The restore said that nothing was lost, and gave the task's id to another user. Stores that are down must cost only time, so two are now always needed.
+
+That has a price: **with one store of three up, users can do nothing, not even read.** Reading from a snapshot pinned at the last entry that two stores have would mend that, but a new leader has no such
+snapshot. It was not built. It also has a gain: a restore without one lost store is whole, and needs no clock.
+
+## What else went wrong
+
+- **The log filled the stores**, found by the same tester. Room was kept free of outputs, but nothing stopped the queue from growing into it, and then no `rm` could be confirmed. Stores now say when they are short, and new work is refused.
+- **Entries were added to a damaged segment** and acknowledged, though nothing after the damage can be read. A test with random damage found it in 6 of 20 seeds.
+- **`grid --check` failed with no store**, which stopped the operator's guide at its second step. Having none is no problem to the check; a submission says why it waits.
+- A backup from an old disk can be further than the stores and lack what they have. The simulation found three ways in which one was preferred (seeds 10913, 5796 and 7321, as they were drawn then).
+- An early disk that had only asked the stores could split them with the real group (2 of 40,000 seeds). It must now claim them before it sends anything.
+
+## Does the simulation notice?
+
+Seeds 1 to 50,000 passed, before stores could be short of room. Then one rule at a time was removed, and seeds 1 to 600 run:
+
+| Removed | Seeds that fail |
+|---|---|
+| The store's sync | 600 |
+| The check that the grid has not overtaken a restore | 175 |
+| An epoch above the stores' | 148, in which the restored group never serves |
+| Judging a store's committed point | 110 |
+| The second store | 47 |
+| The store's refusal of earlier leaders | 22 |
+| A small group's wait for the commit | 4 |
+| The comparison in a claim | 3 |
+| Leaders' runs | 2 |
+| The doubt of a backup that is further | 1 |
+| Claiming all stores before sending | 0 reported; a scripted test holds it |
+| A small group's need of all stores but one | 0; a scripted test holds it |
+
+Its stores are the same throughout a run. If two new stores take over while all the old ones are down, and then only the old ones are there for a restore, it cannot know of the new ones.
+
+## What stays
+
+The clock arithmetic, the recall of bans and the reprieve of keys remain, for a history that release 0.6 wrote, for the loss of two stores' copies, and for `--backup-only`. We had hoped to delete them. Setting
+counters by the epoch alone fails just there, since no store then knows the last epoch. So two such restores in a row can still give a version twice.
+
+## Cost
+
+`taskset -c 0-15 tessbench jobs --jobs 10000 --repeats 1` on an idle machine of 32 cores, the commits before and after in turn, three runs of each. One store was then still enough after 2 s, which no run met.
+
+| | Before | After |
+|---|---|---|
+| Trivial jobs a second | 1,256 (1,061 to 1,311) | 1,354 (1,155 to 1,370) |
+| From `tess submit` to the program's start | 55 ms (54 to 59) | 56 ms (52 to 60) |
+| Matchmakers' CPU for a job | 1.63 ms (1.55 to 1.77) | 1.56 ms (1.53 to 1.83) |
+| Stores' CPU for a job | 1.39 ms (1.35 to 1.47) | 1.43 ms (1.40 to 1.65) |
+
+No difference is outside the ranges.
