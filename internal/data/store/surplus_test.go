@@ -52,15 +52,23 @@ func (g *grid) standingOf(s *testStore) *api.NodeStatus {
 	return g.client.Holds(g.t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name].Status()
 }
 
+// meantFor returns the two of three stores that are to keep an object, and the third. An upload may have used others,
+// since it passes over a store that a busy machine makes slow.
+func (g *grid) meantFor(stored *api.Stored) (keepers []*testStore, third *testStore) {
+	last := placement.Order(g.Directory(), stored.Object)[2].GetName()
+	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return s.Name == last })]
+	return slices.DeleteFunc(slices.Clone(g.stores), func(s *testStore) bool { return s == third }), third
+}
+
 // withSurplus returns a grid with one object on all three stores, the two that are to keep it, and the third.
 func withSurplus(t *testing.T) (g *grid, stored *api.Stored, keepers []*testStore, third *testStore) {
 	g = newGrid(t, Config{}, "s0", "s1", "s2")
 	stored = g.putMany(1, 1)[0]
-	keepers = g.holders(stored)
-	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return !slices.Contains(keepers, s) })]
-	keepers[0].stop()
-	waittest.Until(t, "the repair", func() bool { return slices.Contains(g.holders(stored), third) })
-	g.start(keepers[0])
+	keepers, third = g.meantFor(stored)
+	away := g.holders(stored)[0]
+	away.stop()
+	g.awaitCopies(2, []*api.Stored{stored})
+	g.start(away)
 	g.awaitCopies(3, []*api.Stored{stored})
 	return g, stored, keepers, third
 }
