@@ -127,10 +127,7 @@ func borrow(thread, fd int) (int, error) {
 		handle, err = unix.PidfdOpen(thread, 0)
 	}
 	if errors.Is(err, unix.EINVAL) { // it is not its process's first
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
-		_, rest, _ := strings.Cut(string(status), "\nTgid:")
-		var process int
-		_, _ = fmt.Sscan(rest, &process) // 0 is refused
+		process, _ := strconv.Atoi(processOf(thread, "Tgid")) // 0 is refused
 		handle, err = unix.PidfdOpen(process, 0)
 	}
 	if err != nil {
@@ -138,6 +135,14 @@ func borrow(thread, fd int) (int, error) {
 	}
 	defer unix.Close(handle)
 	return unix.PidfdGetfd(handle, fd, 0)
+}
+
+// processOf returns the id of a thread's process: with Tgid as the fence knows it, and with NStgid as the thread does.
+func processOf(thread int, field string) string {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", thread))
+	_, rest, _ := strings.Cut(string(status), "\n"+field+":")
+	ids, _, _ := strings.Cut(rest, "\n")
+	return ids[strings.LastIndexByte(ids, '\t')+1:]
 }
 
 // internet decodes an IP address and port. Whatever the socket's family, the kernel reads an address by its own, or refuses it.
@@ -180,12 +185,14 @@ func (f *Fence) perform(thread, socket int, r request) (n int, err error) {
 		defer unix.Close(folder)
 	}
 	err = f.asAccount(func() (err error) {
-		if folder >= 0 {
-			file, err := unix.Openat2(folder, path, &how)
-			if err != nil {
+		file := folder
+		if path != "" {
+			if file, err = unix.Openat2(folder, path, &how); err != nil {
 				return err
 			}
 			defer unix.Close(file)
+		}
+		if file >= 0 {
 			r.address = r.address[:2] + "/proc/self/fd/" + strconv.Itoa(file)
 		}
 		n, err = r.on(socket)
@@ -199,21 +206,36 @@ func (f *Fence) perform(thread, socket int, r request) (n int, err error) {
 	return n, err
 }
 
-// startOf opens the folder from which a thread would look up a socket's path, and returns what is left of that.
+// startOf opens the folder from which a thread would look up a socket's path, and returns what is left of that, if anything.
 func startOf(thread int, path string, how *unix.OpenHow) (folder int, rest string, err error) {
 	start := "cwd"
-	if within, ok := strings.CutPrefix(path, "/proc/self/fd/"); ok { // the usual way round the limit of 107 bytes
-		fd, rest, _ := strings.Cut(within, "/")
-		if _, err := strconv.Atoi(fd); err == nil {
-			start, path = "fd/"+fd, "./"+rest
-		}
-	}
-	if path[0] == '/' {
+	if link, rest, ok := throughOwnLink(thread, path); ok {
+		start, path = link, rest
+	} else if path[0] == '/' {
 		start = "root"
 		how.Resolve |= unix.RESOLVE_IN_ROOT
 	}
 	folder, err = unix.Open(fmt.Sprintf("/proc/%d/%s", thread, start), unix.O_PATH|unix.O_CLOEXEC, 0)
 	return folder, path, err
+}
+
+// throughOwnLink splits a path that begins at a thread's working directory or open file in /proc, which is the usual way round
+// the limit of 107 bytes. The kernel would take such a link for the fence's own.
+func throughOwnLink(thread int, path string) (link, rest string, ok bool) {
+	if within, ok := strings.CutPrefix(path, "/dev/fd/"); ok {
+		path = "/proc/self/fd/" + within
+	}
+	within, ok := strings.CutPrefix(path, "/proc/")
+	who, within, _ := strings.Cut(within, "/")
+	if !ok || who != "self" && who != "thread-self" && who != processOf(thread, "NStgid") {
+		return "", "", false
+	}
+	if link, rest, _ = strings.Cut(within, "/"); link != "fd" {
+		return link, strings.TrimLeft(rest, "/"), link == "cwd"
+	}
+	fd, rest, _ := strings.Cut(rest, "/")
+	_, err := strconv.Atoi(fd)
+	return "fd/" + fd, strings.TrimLeft(rest, "/"), err == nil
 }
 
 // asAccount runs do with the programs' identity, which decides what it may open and whom its peer sees. It does not run it if that fails.

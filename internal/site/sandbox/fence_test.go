@@ -111,8 +111,8 @@ func TestLocalSocketsAndDatagramsPassTheFence(t *testing.T) {
 		c := fenced(t, barred)
 		put(c)
 		abstract := fmt.Sprint("@tess-test-", barred.Port())
-		for _, name := range []string{"here", "/tmp/there", abstract, "/proc/self/fd/7/within"} {
-			if got := shell(t, c, "mkdir -p sub; cd sub; ../subject local "+name+" 7</tmp"); got != "true <nil>" {
+		for _, name := range []string{"here", "/tmp/there", abstract, "/proc/self/fd/7/within", "/dev/fd/7/a", "/proc/$$/fd/7/b", "/proc/thread-self/fd/7/c", "/proc/self/cwd/d"} {
+			if got := shell(t, c, "mkdir -p sub; cd sub; exec ../subject local "+name+" 7</tmp"); got != "true <nil>" {
 				t.Errorf("%s: %s", name, got)
 			}
 		}
@@ -154,6 +154,19 @@ try: kept = l.accept()
 except TimeoutError: pass # the fence had yet to take the call
 os.kill(child, signal.SIGCONT); os.wait()`)
 	if got != "0" {
+		t.Error(got)
+	}
+}
+
+// systemd's programs reach a long path in the first way. The second names the supervisor's folder, which is closed to programs.
+func TestAProgramConnectsThroughItsOwnOpenFilesOnly(t *testing.T) {
+	barred, _ := mock(t, "127.0.0.1")
+	got := saidByPython(t, fenced(t, barred), `
+import os, socket
+l = socket.socket(socket.AF_UNIX); l.bind("s"); l.listen()
+for path in f"/proc/self/fd/{os.open('s', os.O_PATH)}", "/proc/1/root/job/work/s":
+    print(socket.socket(socket.AF_UNIX).connect_ex(path) == 0)`)
+	if got != "True\nFalse" {
 		t.Error(got)
 	}
 }
