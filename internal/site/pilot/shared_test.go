@@ -1,7 +1,6 @@
 package pilot_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -13,30 +12,13 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/dirlock/dirlocktest"
 	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/site/pilot"
 )
 
-// asShared shows dir as one more machine would see it on a shared file system whose locks reach no other.
-func asShared(t *testing.T, dir string) string {
-	at := t.TempDir()
-	server := exec.Command("bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0,auto_unmount", dir, at)
-	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	if err := server.Start(); err != nil {
-		t.Skip("needs bindfs:", err)
-	}
-	ended, end := context.WithCancel(context.Background())
-	go func() { _ = server.Wait(); end() }()
-	t.Cleanup(func() { _ = server.Process.Signal(syscall.SIGTERM); <-ended.Done() })
-	waittest.Until(t, "the mount", func() bool { return ended.Err() != nil || !dirlock.Local(at) })
-	if ended.Err() != nil {
-		t.Skip("needs FUSE")
-	}
-	return at
-}
-
 func TestPilotsThatShareAFolderKeepTheirJobsApart(t *testing.T) {
-	for name, view := range map[string]func(*testing.T, string) string{"one machine": func(_ *testing.T, dir string) string { return dir }, "two machines": asShared} {
+	for name, view := range map[string]func(*testing.T, string) string{"one machine": func(_ *testing.T, dir string) string { return dir }, "two machines": dirlocktest.AsShared} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
@@ -73,13 +55,13 @@ func TestPilotsThatShareAFolderKeepTheirJobsApart(t *testing.T) {
 // The other pilot has removed the mark and, so far, one file of a running job.
 func TestAPilotThatWasTakenForDeadReportsNoSuccess(t *testing.T) {
 	dir := t.TempDir()
-	s := newScript(t, 60, pilot.Config{AnyUser: true, Dir: asShared(t, dir)})
+	s := newScript(t, 60, pilot.Config{AnyUser: true, Dir: dirlocktest.AsShared(t, dir)})
 	s.startStores(s.next())
 	s.next().bind(s.binding(0, "ada", "echo 1 >sum; while [ -e sum ]; do sleep 0.05; done; cat sum | wc -l"))
 	var sums []string
 	waittest.Until(t, "the job", func() bool { sums, _ = filepath.Glob(dir + "/*/work/cells/*/work/sum"); return len(sums) > 0 })
-	marks, _ := filepath.Glob(dir + "/*/lock.holder/*")
-	must(t, errors.Join(os.Remove(marks[0]), os.Remove(sums[0])))
+	dirlocktest.TakeOver(t, dir+"/*")
+	must(t, os.Remove(sums[0]))
 	for {
 		select {
 		case c := <-s.calls:
@@ -92,5 +74,27 @@ func TestAPilotThatWasTakenForDeadReportsNoSuccess(t *testing.T) {
 			}
 			return
 		}
+	}
+}
+
+// Likewise, but the program saves what it then finds.
+func TestAPilotThatWasTakenForDeadStoresNoSave(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	view, g := dirlocktest.AsShared(t, dir), startGrid(t, 0)
+	taken := startPilot(t, g, "taken", "--dir", view, "--slots", "1")
+	task := g.Run("submit", "--checkpoint", "state", "--", "sh", "-c",
+		`[ ! -e state ] || exec cat state; [ $TESS_ATTEMPT = 1 ] || exec echo whole; echo 1 >sum; while [ -e sum ]; do sleep 0.05; done; echo short >state; exit 85`)
+	var sums []string
+	g.Eventually("the job runs", func() bool { sums, _ = filepath.Glob(dir + "/*/work/cells/*/work/sum"); return len(sums) > 0 })
+	dirlocktest.TakeOver(t, dir+"/*")
+	must(t, os.Remove(sums[0]))
+	if err := taken.Wait(); err == nil {
+		t.Error("the pilot left as if nothing had happened")
+	}
+	startPilot(t, g, "next", "--slots", "1")
+	g.Run("wait", task)
+	if got := g.Run("logs", "--stdout", task); got != "whole" {
+		t.Errorf("the job printed %q", got)
 	}
 }
