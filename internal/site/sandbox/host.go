@@ -59,8 +59,9 @@ type Host struct {
 	dated     bool // see DatesEveryWrite
 	isolation error
 	guards    guards
-	cgroups   string // the parent of the sandboxes' control groups, if they have any
-	watching  error  // why they have none
+	layout    *os.File // see meetOthers
+	cgroups   string   // the parent of the sandboxes' control groups, if they have any
+	watching  error    // why they have none
 
 	mu         sync.Mutex
 	idle       []*Sandbox  // oldest first
@@ -114,6 +115,9 @@ func New(cfg Config) (*Host, error) {
 		err = h.probe()
 	}
 	if err == nil {
+		err = h.meetOthers()
+	}
+	if err == nil {
 		err = h.tryGuards(cfg)
 	}
 	if err != nil {
@@ -147,6 +151,7 @@ func (h *Host) Close() {
 	}
 	h.mu.Unlock()
 	h.background.Wait()
+	_ = h.layout.Close() // it may have none
 }
 
 func (h *Host) nextDir() string {
