@@ -374,7 +374,9 @@ func TestAWriteThatOnlyTracingCutsShortMustBeFinished(t *testing.T) {
 	need(t, "python3")
 	traced(t, func(t *testing.T, c *Sandbox) {
 		for write, want := range map[string][]trace.Event{
-			`sys.stdout.buffer.write(data); sys.stdout.flush()`: nil,
+			`sys.stdout.buffer.write(data); sys.stdout.flush()`:                                   nil,
+			`os.writev(1, [b"a", data])`:                                                          {trace.Untraceable},
+			`rest = memoryview(data)[os.writev(1, [b"a", data]) - 1:]; os.writev(1, [b"", rest])`: nil,
 			`os.write(1, data)`:                                                 {trace.Untraceable},
 			`os.write(1, data); os.write(1, b"next")`:                           {trace.Untraceable},
 			`signal.signal(signal.SIGCHLD, lambda *_: None); os.write(1, data)`: nil,
@@ -428,11 +430,31 @@ func TestASignalThatAProgramIgnoresCutsNoCallShortUnseen(t *testing.T) {
 		if _, seen := wokenByAChild(t, c, `theirs.send(b"x"); ours.recv(4, socket.MSG_WAITALL); time.sleep(0.1)`); !seen.isJust(trace.Untraceable) {
 			t.Errorf("after a recv that waits for all, the sandbox saw %v", seen)
 		}
+		for _, send := range []string{"send(bytes(1 << 24))", "sendmsg([bytes(1 << 24)])"} {
+			if _, seen := wokenByAChild(t, c, "ours."+send); !seen.isJust(trace.Untraceable) {
+				t.Errorf("after %s, the sandbox saw %v", send, seen)
+			}
+		}
 		if runtime.GOARCH != "amd64" {
 			t.Skip("only on amd64 can a tracer have a call repeated")
 		}
 		if out, seen := wokenByAChild(t, c, `print(libc.epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, -1))`); out != "1" || len(seen) > 0 {
 			t.Errorf("epoll_wait gave %s, and the sandbox saw %v", out, seen)
+		}
+	})
+}
+
+// Signals that it ignores come more often than its time limit, and until it has ended.
+func TestATimedWaitEndsThoughTracingKeepsWakingIt(t *testing.T) {
+	traced(t, func(t *testing.T, c *Sandbox) {
+		for _, wait := range []string{"asyncio.run(asyncio.sleep(0.5))", "signal.sigtimedwait([10], 0.5)"} {
+			if got := saidByPython(t, c, `
+import asyncio, faulthandler, signal
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+faulthandler.dump_traceback_later(30, exit=True)
+`+wait+`; print("ended")`); got != "ended" {
+				t.Errorf("%s: %s", wait, got)
+			}
 		}
 	})
 }

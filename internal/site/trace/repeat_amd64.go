@@ -2,7 +2,7 @@ package trace
 
 import "golang.org/x/sys/unix"
 
-// repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first. Its time limit starts anew.
+// repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first.
 // The thread is stopped at a signal.
 func repeatCall(th *thread) {
 	const wideCode, restartUnlessHandled = 0x33, 514 // __USER_CS and ERESTARTNOHAND
@@ -10,8 +10,26 @@ func repeatCall(th *thread) {
 	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) {
 		return
 	}
-	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT { // those have had their effect
+	if call := int64(regs.Orig_rax); call >= 0 && call != unix.SYS_CLOSE && call != unix.SYS_CONNECT && !isTimed(&regs) { // those two have had their effect
 		regs.Rax = ^uint64(restartUnlessHandled - 1)
 		_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &regs)
 	}
+}
+
+// isTimed reports whether a call is given a time to wait. That would start anew at each signal, so that an event loop's timers might never fire.
+func isTimed(regs *unix.PtraceRegs) bool {
+	const withTimeout = 1 << 3 // IORING_ENTER_EXT_ARG
+	switch regs.Orig_rax {
+	case unix.SYS_EPOLL_WAIT, unix.SYS_EPOLL_PWAIT:
+		return int32(regs.R10) >= 0
+	case unix.SYS_EPOLL_PWAIT2, unix.SYS_SEMTIMEDOP:
+		return regs.R10 != 0
+	case unix.SYS_RT_SIGTIMEDWAIT:
+		return regs.Rdx != 0
+	case unix.SYS_IO_GETEVENTS:
+		return regs.R8 != 0
+	case unix.SYS_IO_URING_ENTER:
+		return regs.R10&withTimeout != 0
+	}
+	return false
 }

@@ -1,15 +1,19 @@
 package trace
 
 import (
+	"encoding/binary"
+	"slices"
 	"strconv"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // The kernel wakes a traced thread even for a signal that it ignores, such as SIGCHLD, or that the tracer will keep from it.
 // A large write to a pipe then comes back short. Most programs write the rest. One that does not, such as Python with -u, is started again untraced.
-// So is one whose read was meant to be whole. A call that gives EINTR is made again.
+// So is one whose read was meant to be whole. A call that gives EINTR is made again, unless it waits for a time.
 
 // atomicWrite is the most that a pipe takes whole or not at all.
 const atomicWrite = 4096
@@ -22,18 +26,64 @@ type remainder struct {
 	ours    bool // only tracing has cut it short
 }
 
-// writes comes before a plain write, and reports whether its result matters.
-func (t *tracer) writes(th *thread) bool {
-	if left := th.remainder; left != nil && left.ours && (left.fd != th.int(0) || left.address != th.args[1]) {
-		t.droppedRemainder()
+// buffers returns the address and the size of each that a thread's call is to write.
+type buffers func(*thread) []uint64
+
+func oneBuffer(th *thread) []uint64     { return th.args[1:3] }
+func listedBuffers(th *thread) []uint64 { return th.words(th.args[1], 2*th.args[2]) }
+
+func messageBuffers(th *thread) []uint64 {
+	if header := th.words(th.args[1], 4); len(header) == 4 { // of a struct msghdr
+		return th.words(header[2], 2*header[3])
 	}
-	th.remainder = nil
-	return th.args[2] > atomicWrite || t.mayBeFile(th)
+	return nil
 }
 
-func (t *tracer) wrote(th *thread, result int64) {
-	if t.used(th, result, 0); result > 0 && uint64(result) < th.args[2] {
-		th.remainder = &remainder{fd: th.int(0), address: th.args[1] + uint64(result)}
+// words returns numbers of a pointer's size from a thread's memory, as far as they can be read.
+func (th *thread) words(address, count uint64) (words []uint64) {
+	const most = 2 * 1024 // the kernel refuses more buffers
+	size := 8
+	if th.narrow {
+		size = 4
+	}
+	for part := range slices.Chunk(seccomp.Peek(th.id, address, make([]byte, size*int(min(count, most)))), size) {
+		var word [8]byte
+		copy(word[:], part)
+		words = append(words, binary.LittleEndian.Uint64(word[:]))
+	}
+	return words
+}
+
+// after returns where a call's bytes go on after so many, or zero if it has no more.
+func (list buffers) after(th *thread, count uint64) uint64 {
+	for left := list(th); len(left) >= 2; left = left[2:] {
+		if count < left[1] {
+			return left[0] + count
+		}
+		count -= left[1]
+	}
+	return 0
+}
+
+// writing is a call that writes to the file in its first argument.
+func writing(name string, list buffers, when ...seccomp.Test) call {
+	return call{
+		names: []string{name}, when: when,
+		enter: func(t *tracer, th *thread) bool {
+			if left := th.remainder; left != nil && left.ours && (left.fd != th.int(0) || left.address != list.after(th, 0)) {
+				t.droppedRemainder()
+			}
+			th.remainder = nil
+			return t.mayBeFile(th) || list.after(th, atomicWrite) != 0
+		},
+		leave: func(t *tracer, th *thread, result int64) {
+			if t.used(th, result, 0); result <= 0 {
+				return
+			}
+			if address := list.after(th, uint64(result)); address != 0 {
+				th.remainder = &remainder{fd: th.int(0), address: address}
+			}
+		},
 	}
 }
 
