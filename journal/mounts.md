@@ -23,8 +23,22 @@ A root pilot needs neither: its jobs are `nobody`, and its folder has mode 0700.
 ## What it costs
 
 - Sites with a token, or an ordinary account's `--dir`, inside a mount must change their layout. The refusal says how.
-- The rosters hid, in part, a pilot that worked inside *another* pilot's mount and had no such mount itself. Nothing does now. Its token was never hidden there either.
+- The rosters hid, in part, a pilot that worked inside *another* pilot's mount and had no such mount itself. Its token was never hidden there. That layout is now [refused](#pilots-whose-mounts-disagree).
 - A secret deeper in `/etc` than the top, or in `/usr`, is refused, even if its permissions would keep jobs out today.
+
+## Pilots whose mounts disagree
+
+A pilot that knows only its own secrets lets its jobs read another's (612). To hide those needs the views again, but to refuse needs only a look at the start.
+
+| How pilots meet | Verdict |
+|---|---|
+| A roster in `/tmp`, as before | It is cleaned away, outlives killed pilots, and names disks that may hang. |
+| An abstract socket each | A paused pilot does not answer, and a job could pose as a pilot. |
+| The tracer refuses to open such folders | A job may ask not to be traced. |
+| **An unnamed file that each keeps open, read through `/proc`** | Chosen, in 90 lines. It ends with its pilot, waits for nothing, and only the account's processes with the same mounts count, which leaves out jobs. |
+
+Each writes its plan and its secrets before it reads the others', so of two that start together at least one is refused. The later is refused whichever side it is on, since the earlier has running jobs.
+Tokens are now covered, which they never were. Pilots on other machines are not, as before; nor are those in other mount namespaces or of 0.6.0, what a pilot that has ended has left, or `--cvmfs` folders. Root pilots need none of this.
 
 ## Views that remain
 

@@ -14,4 +14,4 @@
 
 **Cost.** As for any secret inside a mount. Each job lists the folder in `/tmp`, which stays there. Pilots of 0.5.0 are not in it.
 
-**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.
+**Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this. Of two pilots on a machine whose mounts disagree, the later is refused: `TestOfTwoPilotsWhoseMountsDisagreeTheLaterIsRefused`.
