@@ -18,6 +18,8 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Refetching less: whole jobs, and waiting for a lull](frugal.md)
 - [Keeping P4 when the caches are too small](refetch.md)
 - [Not evicting bound jobs' blocks](pins.md)
+- [Priorities among one user's tasks](priority.md)
+- [One vector for cores, memory and disk](resource-vector.md)
 
 ## The queue and the matchmakers
 
@@ -37,6 +39,10 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [What `tess grid --check` may rest on](grid-check.md)
 - [Keeping faith with the first release](upgrades.md)
 - [Tokens: one HMAC key per audience](tokens.md)
+- [The stores keep the log's tail](log-tail.md)
+- [One user's 400,000 tasks](many-tasks.md)
+- [One judge for failed attempts](retry-policy.md)
+- [Which old releases may run beside this one](old-peers.md)
 
 ## Caches, origins and stores
 
@@ -51,6 +57,11 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [How stores know what to repair, and which of them is frozen](store-repair.md)
 - [One detector of silence, and one list of failed servers](liveness.md)
 - [Moving bytes across 150 ms](distance.md)
+- [Absence is never proof](absence.md)
+- [One file under two names](equal-inputs.md)
+- [Repair, its reserve, and surplus copies](surplus-copies.md)
+- [Rationing the stores' last room](rationing.md)
+- [Turns at the disk](disk-turns.md)
 
 ## Pilots and jobs
 
@@ -64,6 +75,11 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [How a factory keeps its limits, and how full its pilots are](factory.md)
 - [Ranges of entries](entries.md)
 - [Programs that stay up, and tess.map](stay-up.md)
+- [Jobs are traced](tracing.md)
+- [The supervisor connects for its programs](metadata-fence.md)
+- [Mounts are shown whole](mounts.md)
+- [Locks on folders that machines share](shared-folders.md)
+- [A tree that every range copies](copied-trees.md)
 
 ## Commands and clients
 
@@ -72,6 +88,8 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [HTCondor submit files run through a script](htcondor-files.md)
 - [Fetching many jobs' outputs](fetching-outputs.md)
 - [The web page is a client](web-page.md)
+- [A bundle records where its files came from](sending-again.md)
+- [How tess.map knows that a job computed what the caller would have](map-checks.md)
 
 ## Testing and measuring
 
@@ -89,3 +107,5 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 ## The code
 
 - [Names and folders](names.md)
+- [One attempt, in packages that do not know it](job-packages.md)
+- [The dispatcher's parts](dispatcher-parts.md)
