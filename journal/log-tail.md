@@ -77,3 +77,15 @@ counters by the epoch alone fails just there, since no store then knows the last
 | Stores' CPU for a job | 1.39 ms (1.35 to 1.47) | 1.43 ms (1.40 to 1.65) |
 
 No difference is outside the ranges.
+
+`tessbench control --pilots 3000 --queued 60000 --users 200 --regions 2 --relays 1 --connections 64 --duration 4s --rate 1000 --outages kill`, four runs of three builds in turn, on a machine
+whose load was about 100 on 32 cores. The first build has the tail switched off, and the last sends entries only after their commit.
+
+| | Without | Sent with Raft's round | Sent after it |
+|---|---|---|---|
+| Commits a second | 12,300 (9,300 to 16,000) | 14,200 (10,900 to 23,400) | 18,100 (12,200 to 18,900) |
+| Submitting 100,000 jobs | 115 ms (105 to 145) | 120 ms (66 to 143) | 110 ms (107 to 128) |
+| Median from a free slot to its next job | 7.6 ms (5.7 to 11.3) | 8.2 ms (4.0 to 13.9) | 8.5 ms (5.6 to 11.2) |
+| From killing the leader to a commit | 0.30 s (0.21 to 0.57) | 0.27 s (0.23 to 0.30) | 0.25 s (0.19 to 0.25) |
+
+The noise is larger than any effect, so this rules out only a large cost. It shows no gain from sending early, which should be one round trip and one sync; distant stores were not measured, nor a state of gigabytes.
