@@ -93,7 +93,9 @@ io_uring is allowed. Its errors are not seen, so the disk is polled from then on
 Untraced runs have the hold and the polling, and their gaps. A failed write-back is seen only by a program that syncs.
 
 A traced program is woken by signals that it ignores, such as `SIGCHLD`, as it is by a stop. So `epoll_wait` may give `EINTR`, and a large write to a full pipe comes back short. Python with `-u` would drop the rest.
-The tracer sees such a `write`, `writev`, `send` or `sendmsg`, and if the next does not go on from there, the program is started again untraced. So is one whose `recv` with `MSG_WAITALL`, or large read of random bytes, is cut short. It does not check `recvmsg`, nor a thread whose signal another has taken.
+The tracer sees such a `write`, `writev`, `send` or `sendmsg`, and if the next does not go on from there, the program is started again untraced. So is one whose `recv` with `MSG_WAITALL`, or large read of random bytes, is cut short.
+At first a short write counted only if the signal stopped its own thread. But any busy thread of the process may take the signal, and a disk with too little room cuts a write short with no error at all.
+So every short write that was meant to wait now counts, unless a handler ran. A short read may be the end of its file, so it still needs the signal.
 For a program of amd64 the tracer turns such an `EINTR` into a restart. On arm64 it cannot, since the first argument is gone by then.
 At first it restarted every call, and each with its whole time limit: `asyncio.sleep(3)` took 32 s beside children that ended 2 s apart. So a wait that is given a time keeps its `EINTR`, as after any stop.
 To shorten the limit instead would take a stop at every `epoll_wait`, to learn when it began.

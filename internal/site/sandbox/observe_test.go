@@ -430,9 +430,11 @@ func TestASignalThatAProgramIgnoresCutsNoCallShortUnseen(t *testing.T) {
 		if _, seen := wokenByAChild(t, c, `theirs.send(b"x"); ours.recv(4, socket.MSG_WAITALL); time.sleep(0.1)`); !seen.isJust(trace.Untraceable) {
 			t.Errorf("after a recv that waits for all, the sandbox saw %v", seen)
 		}
-		for _, send := range []string{"send(bytes(1 << 24))", "sendmsg([bytes(1 << 24)])"} {
-			if _, seen := wokenByAChild(t, c, "ours."+send); !seen.isJust(trace.Untraceable) {
-				t.Errorf("after %s, the sandbox saw %v", send, seen)
+		for _, call := range []string{
+			"ours.send(bytes(1 << 24))", "ours.sendmsg([bytes(1 << 24)])", `theirs.send(b"x"); ours.recvmsg(4, 0, socket.MSG_WAITALL); time.sleep(0.1)`,
+		} {
+			if _, seen := wokenByAChild(t, c, call); !seen.isJust(trace.Untraceable) {
+				t.Errorf("after %s, the sandbox saw %v", call, seen)
 			}
 		}
 		if runtime.GOARCH != "amd64" {
@@ -457,4 +459,32 @@ faulthandler.dump_traceback_later(30, exit=True)
 			}
 		}
 	})
+}
+
+// No signal reaches the writer in these. Another thread takes it, or the disk has room for only a part, and so gives no error.
+func TestTheRestOfAShortWriteIsMissedWhateverCutIt(t *testing.T) {
+	need(t, "python3")
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	const stolen = `
+import os, signal, threading, time
+r, w = os.pipe(); writer = threading.get_native_id()
+def steal():
+    while open(f"/proc/self/task/{writer}/wchan").read().find("pipe") < 0: pass
+    os.kill(os.getpid(), signal.SIGCHLD)
+    while True: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
+threading.Thread(target=steal, daemon=True).start()
+os.write(w, bytes(1 << 20))`
+	for name, text := range map[string]string{
+		"another thread": "python3 -c '" + stolen + "'",
+		"a full disk":    withMounts(`python3 -c "import os; os.write(1, bytes(1 << 20))" >small/f`),
+	} {
+		if out, seen := watched(t, c, text); !seen.isJust(trace.Untraceable) {
+			t.Errorf("after %s the sandbox saw %v: %s", name, seen, out)
+		}
+	}
+	const unblocked = `python3 -c "import os; r, w = os.pipe2(os.O_NONBLOCK); print(os.write(w, bytes(1 << 20)) < 1 << 20)"`
+	if out, seen := watched(t, c, unblocked); out != "True" || len(seen) > 0 {
+		t.Errorf("after a write that was not to wait, it printed %q and the sandbox saw %v", out, seen)
+	}
 }

@@ -55,6 +55,7 @@ func numbers() map[string][4]int {
 		"readlinkat":             {267, 305, 78, 332},
 		"readv":                  {19, 145, 65, 145},
 		"recvfrom":               {45, 371, 207, 292},
+		"recvmsg":                {47, 372, 212, 297},
 		"rename":                 {82, 38, -1, 38},
 		"renameat":               {264, 302, 38, 329},
 		"renameat2":              {316, 353, 276, 382},

@@ -82,8 +82,10 @@ func infoOf(th *thread) (info callInfo, err error) {
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
 	th.call, th.name = nil, ""
-	if th.remainder != nil && !th.remainder.ours { // no signal came with it
+	if left := th.remainder; left != nil && left.read { // no signal came with it
 		th.remainder = nil
+	} else if left != nil {
+		left.settled = true
 	}
 	info, err := infoOf(th)
 	if errors.Is(err, unix.EIO) {

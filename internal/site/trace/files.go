@@ -32,13 +32,14 @@ func fileCalls() []call {
 	return []call{
 		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
 		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
-		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(2)},
-		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(1)},
-		writing("write", oneBuffer),
-		writing("writev", listedBuffers),
+		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(oneBuffer)},
+		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: leftUnread(messageBuffers)},
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(firstBuffer)},
+		writing("write pwrite64", oneBuffer),
+		writing("writev pwritev pwritev2", listedBuffers),
 		writing("sendto", oneBuffer, seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
 		writing("sendmsg", messageBuffers, seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),
-		{names: strings.Fields("pread64 preadv preadv2 pwrite64 pwritev pwritev2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
+		{names: strings.Fields("pread64 preadv preadv2 fsync fdatasync ftruncate ftruncate64"), leave: uses(0)},
 		{names: strings.Fields("sendfile sendfile64"), leave: uses(0, 1)},
 		{names: strings.Fields("copy_file_range splice"), leave: uses(2, 0)},
 		{names: strings.Fields("fallocate"), enter: (*tracer).withinDisk, leave: uses(0)},
@@ -151,7 +152,7 @@ func (t *tracer) read(th *thread, result int64) {
 	t.used(th, result, 0)
 	t.readSignals(th, result)
 	if result >= atomicWrite && uint64(result) < th.args[2] && isEndless(th.file(th.int(0))) {
-		leftUnread(2)(t, th, result)
+		leftUnread(oneBuffer)(t, th, result)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -22,14 +23,18 @@ const atomicWrite = 4096
 type remainder struct {
 	fd      int
 	address uint64
-	read    bool // few programs would ask for the rest
-	ours    bool // only tracing has cut it short
+	// read marks one that may have met the end of its file, and so counts only if a signal comes with it. A write counts
+	// unless a handler runs: another thread may have taken the signal, and a disk with too little room gives no error either.
+	read bool
+	// settled says that the thread has made another call since, so that no later signal excuses it.
+	settled bool
 }
 
-// buffers returns the address and the size of each that a thread's call is to write.
+// buffers returns the address and the size of each that a thread's call is given.
 type buffers func(*thread) []uint64
 
 func oneBuffer(th *thread) []uint64     { return th.args[1:3] }
+func firstBuffer(th *thread) []uint64   { return th.args[:2] }
 func listedBuffers(th *thread) []uint64 { return th.words(th.args[1], 2*th.args[2]) }
 
 func messageBuffers(th *thread) []uint64 {
@@ -65,12 +70,12 @@ func (list buffers) after(th *thread, count uint64) uint64 {
 	return 0
 }
 
-// writing is a call that writes to the file in its first argument.
-func writing(name string, list buffers, when ...seccomp.Test) call {
+// writing is for calls that write to the file in their first argument.
+func writing(names string, list buffers, when ...seccomp.Test) call {
 	return call{
-		names: []string{name}, when: when,
+		names: strings.Fields(names), when: when,
 		enter: func(t *tracer, th *thread) bool {
-			if left := th.remainder; left != nil && left.ours && (left.fd != th.int(0) || left.address != list.after(th, 0)) {
+			if left := th.remainder; left != nil && (left.fd != th.int(0) || left.address != list.after(th, 0)) {
 				t.droppedRemainder()
 			}
 			th.remainder = nil
@@ -80,18 +85,24 @@ func writing(name string, list buffers, when ...seccomp.Test) call {
 			if t.used(th, result, 0); result <= 0 {
 				return
 			}
-			if address := list.after(th, uint64(result)); address != 0 {
+			if address := list.after(th, uint64(result)); address != 0 && th.blocks(th.int(0)) {
 				th.remainder = &remainder{fd: th.int(0), address: address}
 			}
 		},
 	}
 }
 
-// leftUnread follows a read that is short only if a signal or the end of its file has come. size is its argument that says how much to read.
-func leftUnread(size int) func(*tracer, *thread, int64) {
+// blocks reports whether a write to a thread's open file waits for room.
+func (th *thread) blocks(fd int) bool {
+	flags, _ := strconv.ParseUint(fieldOf(th.id, "fdinfo/"+strconv.Itoa(fd), "flags"), 8, 64)
+	return flags&unix.O_NONBLOCK == 0
+}
+
+// leftUnread follows a read that is short only if a signal or the end of its file has come.
+func leftUnread(list buffers) func(*tracer, *thread, int64) {
 	return func(_ *tracer, th *thread, result int64) {
-		if result > 0 && uint64(result) < th.args[size] {
-			th.remainder = &remainder{fd: -1, read: true}
+		if result > 0 && list.after(th, uint64(result)) != 0 {
+			th.remainder = &remainder{read: true}
 		}
 	}
 }
@@ -104,21 +115,17 @@ func isEndless(path string) bool {
 // interrupted follows a signal, which the thread is to get if it is admitted.
 func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
 	if signal == unix.SIGSTOP || signal == unix.SIGTSTP { // these do the same to any program
-		if th.remainder != nil && !th.remainder.ours {
+		if th.remainder != nil && th.remainder.read {
 			th.remainder = nil
 		}
 		return
 	}
-	repeatCall(th)
-	left := th.remainder
-	if left == nil || left.ours {
+	if repeatCall(th); th.remainder == nil || th.remainder.settled {
 		return
 	}
-	caught, _ := strconv.ParseUint(fieldOf(th.id, "status", "SigCgt"), 16, 64)
-	flags, _ := strconv.ParseUint(fieldOf(th.id, "fdinfo/"+strconv.Itoa(left.fd), "flags"), 8, 64)
-	if left.ours = flags&unix.O_NONBLOCK == 0 && (!admitted || set(caught)&bit(signal) == 0); !left.ours {
+	if caught, _ := strconv.ParseUint(fieldOf(th.id, "status", "SigCgt"), 16, 64); admitted && set(caught)&bit(signal) != 0 {
 		th.remainder = nil
-	} else if left.read {
+	} else if th.remainder.read {
 		t.droppedRemainder()
 	}
 }
