@@ -28,10 +28,19 @@ A slot computes for 6.5 of the 17.5 hours, waits for data for 3.4, and is idle f
 1. **The caches set the body of the night.** Jobs read 40 PB, and caches serve about 55, since blocks make 1.57 times the columns and crashed and cut jobs copy again. That is 7.7 h of every cache at its limit. Faster links do nothing for the first 90%: the planner uses them to copy more, and the copies load the caches.
    The guess had been that links come first, as they do in the bound.
 2. **The links set the end.** Origins send 1.5 times the cold bytes, and cold work is left until last, when most slots stand idle behind the links.
-3. **The last 1% takes five hours.** In the night that was traced, it was a few jobs that had been let in to stream behind a small region's link, while every other link idled. At 8,000 slots the same tail is three hours.
+3. **The last 1% takes five hours.** In the night that was traced, it was a few jobs that had been let in to stream behind a small region's link, while every other link idled.
 4. **Outputs, sites' links, crashes and uneven machines hardly show yet.** They will once the first three are mended.
 
-FULL
+At full size, on three seeds, the same planner takes 3.49, 2.58 and 2.86 times the bound, and the night has three parts:
+
+| Hours | What happens |
+|---|---|
+| 0 to 8.5 | Slots are full, and a fifth of their time waits for caches and sites. Caches serve 57 PB. 90% of the work is done at 1.09 times the bound. |
+| 8.5 to 12 | What is left is cold. About 30,000 slots compute, and 94% idle behind links that are about three quarters used. Origins send 5.3 PB for the 4 that are needed. |
+| 12 to 21, 23 or 28 | One or two thousand jobs are left, and all are computing. Their number halves about every hour. |
+
+The last part hardly exists at 1,000 slots, and is the largest here. The likely cause, which was not traced, is long jobs that cannot be cut on machines of a third the speed: among 5M jobs the worst pairing is sure to occur.
+If so, **no target at full size can be met without racing or moving stragglers**, and small nights will not show it. For the same reason three seeds say little: at 8,000 slots two slightly different models gave means of 1.64 and 2.11, with 99% done at 1.26 and 1.28.
 
 Two switches ask what a planned change is worth by itself, with the planner unchanged. Mean finish over the bound, on the same seeds:
 
@@ -69,7 +78,7 @@ Equal sets are one object and their unions are remembered. Transfers, loans and 
 
 **Caches, sites, ways out and stores are shared equally among their flows,** each with one heap of finishing levels. Queues in order would have been as cheap, but would hide that a burst of uploads all finish late.
 
-**The planner is most of the cost.** A night of 1,000 slots takes about 8 s, and one of 8,000 about 3 minutes. At full size the model itself was an eighth of a profile. The scheduler's sweep makes up to 20,000 visits a second of virtual time, however fast that passes.
+**The planner is the largest cost.** A night of 1,000 slots takes about 8 s, and one of 8,000 about 3 minutes. At full size one takes 87 minutes on a busy machine, which is far from the minutes that were hoped for. The calls that plan took 39 of them; the rest is the scheduler's handling of events, the model and the collection of garbage. The scheduler's sweep makes up to 20,000 visits a second of virtual time, however fast that passes.
 And it tries every congested pilot at every `Match`, which the model called after each slice of the sweep, 180 times a step. That was over half of the time, so on large grids the model now matches after several slices. A real leader may pay that cost too.
 
 ## Ways to fool oneself
