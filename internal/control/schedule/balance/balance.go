@@ -4,7 +4,8 @@
 // package follows its dual. A region has a demand for work, which is higher the sooner it would finish, and its link
 // has a toll, which is higher the longer it would need for the bytes that the plan sends over it. Work goes to the regions
 // in proportion to cores × exp(demand − toll × bytes). Being smooth, the plan converges in a few passes from the
-// last one, and a second copy is always worth a little, since slots move.
+// last one, and a second copy is always worth a little, since slots move. Jobs that need a scarce kind of core
+// pay a premium where they would queue for it, and go in proportion to those cores alone.
 //
 // The plan is never carried out as such. It says what a copy is worth (Gain), and what a region should run first (Regret).
 package balance
@@ -35,10 +36,15 @@ func bytesOf(c Cost) float64 {
 	return float64(math.Float32frombits((uint32(c)+costBias)<<22 | 1<<21))
 }
 
-// A Group is the waiting jobs that have the same cost in every region. There are far fewer groups than jobs.
-type Group struct {
-	Work  float64 // core-seconds, which the caller keeps up to date
+type groupKey struct {
+	kind  Kind
 	costs string
+}
+
+// A Group is the waiting jobs that need the same kind of core, and have the same cost in every region. There are far fewer groups than jobs.
+type Group struct {
+	Work float64 // core-seconds, which the caller keeps up to date
+	groupKey
 	jobs  int
 	index int
 
@@ -48,7 +54,7 @@ type Group struct {
 
 // Region is what the plan is told of a region, and what it says.
 type Region struct {
-	Cores   float64
+	Markets [Kinds]Market
 	Running float64 // core-seconds that its running jobs have left
 	Rate    float64 // of its link
 
@@ -56,9 +62,8 @@ type Region struct {
 	Incoming float64 // the core-seconds of that whose inputs it lacks
 
 	demand, toll         float64
-	work, bytes          float64
+	bytes                float64
 	demandStep, tollStep stride
-	appeal               float64 // its demand, and the logarithm of its cores
 }
 
 // Plan is the division of the work.
@@ -72,24 +77,24 @@ type Plan struct {
 	UsualToll float64
 
 	groups  []*Group
-	byCosts map[string]*Group
+	byKey   map[groupKey]*Group
 	version int
 	parts   []float64 // of one group
 }
 
-// Move takes a job's work from one group, which may be nil, to that of its costs.
-func (p *Plan) Move(from *Group, costs []Cost, work float64) *Group {
-	if from != nil && from.costs == string(costs) {
+// Move takes a job's work from one group, which may be nil, to that of its kind and costs.
+func (p *Plan) Move(from *Group, kind Kind, costs []Cost, work float64) *Group {
+	if from != nil && from.kind == kind && from.costs == string(costs) {
 		return from
 	}
 	p.Leave(from, work)
-	g := p.byCosts[string(costs)]
+	g := p.byKey[groupKey{kind, string(costs)}]
 	if g == nil {
-		if p.byCosts == nil {
-			p.byCosts = map[string]*Group{}
+		if p.byKey == nil {
+			p.byKey = map[groupKey]*Group{}
 		}
-		g = &Group{costs: string(costs), index: len(p.groups), version: -1}
-		p.groups, p.byCosts[g.costs] = append(p.groups, g), g
+		g = &Group{groupKey: groupKey{kind, string(costs)}, index: len(p.groups), version: -1}
+		p.groups, p.byKey[g.groupKey] = append(p.groups, g), g
 	}
 	g.jobs, g.Work = g.jobs+1, g.Work+work
 	return g
@@ -105,7 +110,7 @@ func (p *Plan) Leave(g *Group, work float64) {
 		last := len(p.groups) - 1
 		p.groups[g.index], p.groups[last].index = p.groups[last], g.index
 		p.groups = slices.Delete(p.groups, last, last+1)
-		delete(p.byCosts, g.costs)
+		delete(p.byKey, g.groupKey)
 	}
 }
 
@@ -127,7 +132,7 @@ func (p *Plan) share(g *Group) (least Cost) {
 	top, spread := math.Inf(-1), 1.0
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		net := r.appeal - r.loss(c)
+		net := r.Markets[g.kind].appeal - r.loss(c)
 		if net > top {
 			top, spread = net, 1+r.loss(c)/8
 		}
@@ -156,6 +161,7 @@ type Shape struct {
 	Convexity float64 // how much faster it falls for the latest
 	LinkShare float64 // the part of the horizon that links are expected to need
 	Toll      float64 // of a link that needs that part, for the bytes that would feed an average region, over the stiffness
+	Tail      float64 // how long before the night's end the queue for a scarce kind of core should end
 }
 
 // Improve makes one pass. Times count from lead before now.
@@ -163,8 +169,8 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	work, unavoidable := p.divide()
 	var cores, rate float64
 	for i := range p.Regions {
-		if r := &p.Regions[i]; r.Cores > 0 {
-			cores, rate, work = cores+r.Cores, rate+r.Rate, work+r.Running
+		if r := &p.Regions[i]; r.Markets[AnyCore].Cores > 0 {
+			cores, rate, work = cores+r.Markets[AnyCore].Cores, rate+r.Rate, work+r.Running
 		}
 	}
 	mean := work / max(cores, 1)
@@ -173,10 +179,15 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	p.UsualToll = s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
 	for i := range p.Regions {
 		r := &p.Regions[i]
-		r.Finish = (r.work + r.Running) / max(r.Cores, 1)
-		late := math.Pow(min((r.Finish+lead)/(mean+lead), 4), s.Convexity)
-		r.demand += r.demandStep.toward(s.Stiffness*(1-late)/s.Convexity-r.demand, 0.05, s.Stiffness/4)
-		r.appeal = r.demand + math.Log(max(r.Cores, 1e-3))
+		r.Finish = (r.Markets[AnyCore].work + r.Running) / max(r.Markets[AnyCore].Cores, 1)
+		r.demand += r.demandStep.toward(s.demand(r.Finish+lead, mean+lead)-r.demand, 0.05, s.Stiffness/4)
+		for kind := range Kinds {
+			m := &r.Markets[kind]
+			if kind != AnyCore {
+				m.charge(s, mean, lead)
+			}
+			m.appeal = r.demand - m.premium + math.Log(max(m.Cores, 1e-3))
+		}
 		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
 		r.toll = cmp.Or(r.toll, p.UsualToll)
 		r.toll *= math.Exp(r.tollStep.toward(math.Log(p.UsualToll/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
@@ -202,7 +213,10 @@ func (s *stride) toward(gap, least, most float64) float64 {
 func (p *Plan) divide() (work, unavoidable float64) {
 	for i := range p.Regions {
 		r := &p.Regions[i]
-		r.work, r.bytes, r.Incoming = 0, 0, 0
+		r.bytes, r.Incoming = 0, 0
+		for kind := range r.Markets {
+			r.Markets[kind].work = 0
+		}
 	}
 	every := len(p.groups)/maxGroups + 1
 	for at := p.version % every; at < len(p.groups); at += every {
@@ -219,7 +233,10 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		for i, c := range []byte(g.costs) {
 			r := &p.Regions[i]
 			part := p.parts[i] * w
-			r.work += part
+			r.Markets[AnyCore].work += part
+			if g.kind != AnyCore {
+				r.Markets[g.kind].work += part
+			}
 			if c != Free && part > 0 {
 				r.Incoming, r.bytes = r.Incoming+part, r.bytes+part*bytesOf(c)
 			}
@@ -242,18 +259,19 @@ func (p *Plan) evaluate(g *Group) {
 	demand, appeal := none, none
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		demand.add(i, r.demand-r.loss(c))
-		appeal.add(i, r.appeal-r.loss(c))
+		m := &r.Markets[g.kind]
+		demand.add(i, r.demand-m.premium-r.loss(c))
+		appeal.add(i, m.appeal-r.loss(c))
 	}
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		switch other := appeal.best(i); {
+		switch m, other := &r.Markets[g.kind], appeal.best(i); {
 		case c == Impossible:
 			g.gain[i], g.regret[i] = 0, 0
 		case math.IsInf(other, -1):
 			g.gain[i], g.regret[i] = float32(alone+2*r.loss(c)), alone
 		default:
-			g.gain[i], g.regret[i] = float32(softPlus(r.appeal-other)), float32(r.demand-demand.best(i))
+			g.gain[i], g.regret[i] = float32(softPlus(m.appeal-other)), float32(r.demand-m.premium-demand.best(i))
 		}
 	}
 }

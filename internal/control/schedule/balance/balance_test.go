@@ -15,9 +15,9 @@ func TestCostsRoundToWithinAQuarterOctave(t *testing.T) {
 
 func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 	for rate, want := range map[float64]struct{ work, linkShare float64 }{1e6: {450, 0.45}, 500: {150, 0.8}} {
-		p := &Plan{Regions: []Region{{Cores: 10, Rate: rate}, {Cores: 10, Rate: rate}}}
-		dense := p.Move(nil, []Cost{Free, CostOf(100)}, 600)
-		sparse := p.Move(nil, []Cost{Free, CostOf(1e6)}, 400)
+		p := &Plan{Regions: []Region{{Markets: cores(10), Rate: rate}, {Markets: cores(10), Rate: rate}}}
+		dense := p.Move(nil, AnyCore, []Cost{Free, CostOf(100)}, 600)
+		sparse := p.Move(nil, AnyCore, []Cost{Free, CostOf(1e6)}, 400)
 		for range 300 {
 			p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 		}
@@ -32,18 +32,38 @@ func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 }
 
 func TestThePlanFollowsALossOfSlotsWithinAFewPasses(t *testing.T) {
-	p := &Plan{Regions: []Region{{Cores: 100, Rate: 1}, {Cores: 100, Rate: 1}, {Cores: 100, Rate: 1}}}
-	p.Move(nil, []Cost{Free, Free, Impossible}, 15_000)
-	p.Move(nil, []Cost{Impossible, Free, Free}, 15_000)
-	for _, cores := range []float64{100, 20, 180} {
-		p.Regions[0].Cores = cores
+	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}}}
+	p.Move(nil, AnyCore, []Cost{Free, Free, Impossible}, 15_000)
+	p.Move(nil, AnyCore, []Cost{Impossible, Free, Free}, 15_000)
+	for _, first := range []float64{100, 20, 180} {
+		p.Regions[0].Markets = cores(first)
 		for range 40 {
 			p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 		}
 		for i, r := range p.Regions {
 			if math.Abs(r.Finish/p.Horizon-1) > 0.08 {
-				t.Errorf("with %g cores in the first region, region %d ends at %.0f s and the night at %.0f", cores, i, r.Finish, p.Horizon)
+				t.Errorf("with %g cores in the first region, region %d ends at %.0f s and the night at %.0f", first, i, r.Finish, p.Horizon)
 			}
 		}
+	}
+}
+
+func cores(n float64) [Kinds]Market { return [Kinds]Market{AnyCore: {Cores: n}} }
+
+func TestWorkThatNeedsScarceCoresFollowsThemAndOtherWorkMakesRoom(t *testing.T) {
+	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1e6}, {Markets: cores(100), Rate: 1e6}}}
+	p.Regions[0].Markets[Steady].Cores, p.Regions[1].Markets[Steady].Cores = 5, 80
+	confined := p.Move(nil, Steady, []Cost{Free, CostOf(100)}, 6000)
+	p.Move(nil, AnyCore, []Cost{Free, Free}, 14_000)
+	for range 300 {
+		p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
+	}
+	for i, r := range p.Regions {
+		if steady := r.Markets[Steady]; steady.work/steady.Cores > 1.05*p.Horizon || r.Finish > 1.05*p.Horizon {
+			t.Errorf("region %d ends at %.0f s, its steady cores at %.0f and the night at %.0f", i, r.Finish, steady.work/steady.Cores, p.Horizon)
+		}
+	}
+	if gain := p.Gains(confined)[1]; gain < 1 {
+		t.Errorf("a copy to the steady cores gains %g", gain)
 	}
 }

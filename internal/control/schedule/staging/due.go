@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/spec"
@@ -17,32 +18,48 @@ const (
 )
 
 // considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
+// If it is due already, it moves to a region that lacks less and would have them in half the time. The first choice may
+// have been made before that region's pilots or caches were heard from, or while its link was busy.
 func (p *Stager) considerDue(j *state.Job) {
 	u := j.Task.Owner
 	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
-	if j.Home != nil || j.Due != nil || j.Nearest == nil || !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
+	if j.Home != nil || j.Nearest == nil || j.Due != nil && p.Weights.X1 == 0 || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
 		return
 	}
 	var best *state.Region
-	var soonest float64
+	soonest, most := state.Never, int64(math.MaxInt64)
+	if r := j.Due; r != nil {
+		if most = j.Spots[r.Index].Lack; j.Spots[j.Nearest.Index].Lack >= most {
+			return
+		}
+		soonest = p.dueCost(j, r) / p.Weights.X1
+	}
 	for _, r := range p.Regions {
-		if !p.mayStage(j, r) || len(r.Due) >= maxDue && !hurried {
+		if j.Spots[r.Index].Lack >= most || !p.mayStage(j, r) || len(r.Due) >= maxDue && !hurried {
 			continue
 		}
-		// Among regions that could have it about as soon, the one whose link has least else to do takes it.
-		t := p.DueIn(j, r) * (1 + p.Plan.Regions[r.Index].Incoming/(r.Capacity()*p.Length+1))
-		if r.Cores == 0 {
-			t += p.Overdue()
-		}
-		if best == nil || t < soonest {
+		if t := p.dueCost(j, r); t < soonest {
 			best, soonest = r, t
 		}
 	}
 	if best != nil {
+		if j.Due != nil {
+			j.Due.Due = state.Without(j.Due.Due, j)
+			p.undue(j)
+		}
 		j.Due = best
 		u.Due++
 		best.Due = append(best.Due, j)
 	}
+}
+
+// dueCost is the time by which regions are compared. Among those that could have j about as soon, the one whose link has least else to do takes it.
+func (p *Stager) dueCost(j *state.Job, r *state.Region) float64 {
+	t := p.DueIn(j, r) * (1 + p.Plan.Regions[r.Index].Incoming/(r.Capacity()*p.Length+1))
+	if r.Cores == 0 {
+		t += p.Overdue()
+	}
+	return t
 }
 
 // DueIn estimates how soon r could have j's inputs, were j due there.

@@ -103,13 +103,17 @@ func (s *Grid) Rebalance() {
 	s.Capacity, s.rate = 0, 0
 	for i, r := range s.Regions {
 		planned := &s.Plan.Regions[i]
-		planned.Cores, planned.Running, planned.Rate = r.Capacity(), max(r.running, 0), r.Rate()
+		planned.Running, planned.Rate = max(r.running, 0), r.Rate()
+		for kind := range planned.Markets {
+			planned.Markets[kind].Cores = r.supply(balance.Kind(kind))
+		}
 		s.Capacity, s.rate = s.Capacity+r.Capacity(), s.rate+r.Rate()
 		r.Hunger = max(0, 1-r.Queued()/s.Length)
 	}
 	s.Capacity = max(s.Capacity, 1)
+	w := &s.Weights
 	for range passesPerCall {
-		s.Plan.Improve(balance.Shape{Stiffness: s.Weights.Stiffness, Convexity: s.Weights.Convexity, LinkShare: s.Weights.LinkShare, Toll: s.Weights.Toll}, s.Length/3)
+		s.Plan.Improve(balance.Shape{Stiffness: w.Stiffness, Convexity: w.Convexity, LinkShare: w.LinkShare, Toll: w.Toll, Tail: w.Tail * s.Length}, s.Length/3)
 	}
 }
 

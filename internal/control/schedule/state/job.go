@@ -110,6 +110,14 @@ func (j *Job) TaskWork() float64 {
 // Confined reports whether j may have only machines that are never reclaimed, so that its inputs must go where there are some.
 func (j *Job) Confined() bool { return j.Need.Life == Steady }
 
+// Kind is the kind of core that j needs.
+func (j *Job) Kind() balance.Kind {
+	if j.Confined() {
+		return balance.Steady
+	}
+	return balance.AnyCore
+}
+
 // Interrupted reports whether an attempt of j has ended by accident.
 func (j *Job) Interrupted() bool { return j.Earlier > j.Preempted }
 

@@ -66,12 +66,35 @@ func (r *Region) Stir() {
 // Capacity is r's cores. One that a factory could add counts as half, so that data is staged before pilots start.
 func (r *Region) Capacity() float64 { return float64(r.Cores) + float64(r.Potential)/2 }
 
+// supply is r's cores of a kind, counted in the same way.
+func (r *Region) supply(kind balance.Kind) float64 {
+	if kind == balance.AnyCore {
+		return r.Capacity()
+	}
+	cores := float64(r.Steady)
+	for _, sh := range r.shapes {
+		if sh.Site == nil {
+			cores += float64(sh.Slot.Cores*sh.Potential) / 2
+		}
+	}
+	return cores
+}
+
 // Idle is how many of r's cores would have nothing to do if all the jobs whose home it is were started.
 func (r *Region) Idle() int { return r.Cores - r.Busy - r.HomedCores }
 
 // Queued is how long the jobs whose home is r will wait for its slots.
 func (r *Region) Queued() float64 {
 	return max(r.Work, 0) * max(0, -float64(r.Idle())/float64(max(r.HomedCores, 1))) / max(r.Capacity(), 1)
+}
+
+// ScarceQueue is how long r's cores of the scarce kind that j needs will take for the jobs whose home it is. It is 0 if any core will do.
+func (s *Grid) ScarceQueue(j *Job, r *Region) float64 {
+	kind := j.Kind()
+	if kind == balance.AnyCore {
+		return 0
+	}
+	return max(r.Unsaved, 0) / max(s.Plan.Regions[r.Index].Markets[kind].Cores, 1)
 }
 
 // SetHome counts j's work toward r, which may be nil, in place of its old home.
