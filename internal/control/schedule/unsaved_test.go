@@ -134,16 +134,18 @@ func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.
 }
 
 func TestJobsDoNotWaitBesideIdleSlotsForOneBusySteadySlotElsewhere(t *testing.T) {
-	g := newRig(t, Config{})
-	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Reclaimable: true})
-	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
-	g.submit(Task{User: "u"}, many(6, Job{})...)
-	g.match()
-	for range 4 {
-		g.Advance(g.state.Now + lease/4)
+	for _, estimate := range []float64{0, 1200} {
+		g := newRig(t, Config{})
+		g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Reclaimable: true})
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
+		g.submit(Task{User: "u"}, many(6, Job{Estimate: estimate})...)
 		g.match()
-	}
-	if len(g.running) != 6 {
-		t.Errorf("%d jobs of 6 run after a lease", len(g.running))
+		for range 4 {
+			g.Advance(g.state.Now + lease/4)
+			g.match()
+		}
+		if len(g.running) != 6 {
+			t.Errorf("with an estimate of %g s, %d jobs of 6 run after a lease", estimate, len(g.running))
+		}
 	}
 }

@@ -146,7 +146,7 @@ func (s *Scheduler) fill() (more bool) {
 // newJob makes the record of a unit. Steps that are saved count for nothing, and nor do their inputs.
 func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	g, piece := s.state, spec.ID.Piece > 0 || spec.End < spec.Steps
-	if g.Weights.X2 == 0 && piece && !slices.Contains(spec.Needs.Tags, state.PiecesTag) {
+	if piece && !slices.Contains(spec.Needs.Tags, state.PiecesTag) {
 		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), state.PiecesTag)
 	}
 	f := g.Feed(t, spec.Needs)

@@ -73,8 +73,6 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 			urgency += 2 * m.Remaining()
 		}
 		return state.CriticalTier, -coarse(urgency)
-	case m.queuesTooLong(j, r):
-		return state.CriticalTier, -coarse(max(float64(j.Urgency), m.Weights.Critical*m.Remaining()))
 	case scout(j):
 		return state.CriticalTier, -coarse(m.Weights.Critical * m.Remaining())
 	case j.Task.Short && !m.Favoured(u):
@@ -94,11 +92,6 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 // rankAmongOwn orders a user's jobs on a board that goes by fair share. One step of priority outweighs all else.
 func rankAmongOwn(j *state.Job, regret float64) float64 {
 	return coarse(math.Log(j.TaskWork())/2-2*math.Asinh(regret)) - 1000*float64(j.Task.Priority)
-}
-
-// queuesTooLong reports whether j needs a scarce kind of core, whose queue in r leaves no time for jobs that could have any.
-func (m *Matcher) queuesTooLong(j *state.Job, r *state.Region) bool {
-	return j.Confined() && m.ScarceQueue(j, r)+float64(j.Urgency) > m.Weights.Scarce*m.Remaining()
 }
 
 // scout reports whether j is one of the four of its task that run early, to show how long the others take.

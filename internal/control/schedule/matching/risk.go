@@ -111,7 +111,7 @@ func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 		if r := sh.Region; m.mayRunSteady(j, sh) {
 			// It may be the last of those that find no free core there.
 			work := r.Unsaved
-			if j.Home != r && (m.Weights.X2044 > 0 || unknownLength(j)) { // r counts only its own jobs
+			if j.Home != r { // r counts only its own jobs
 				work += j.Work()
 			}
 			queue := max(work-float64(m.SteadyFreeFor(j, r))*length, 0)

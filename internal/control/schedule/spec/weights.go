@@ -4,12 +4,11 @@ package spec
 // journal/planner-trials.md has what each mechanism gains, and `tessbench simulate --weights` tries other values.
 type Weights struct {
 	// The plan.
-	Stiffness                                      float64 // how fast a region's demand for work falls as it would finish later
-	Convexity                                      float64 // how much faster it falls for the latest
-	LinkShare                                      float64 // the part of the time that is left which links are expected to need
-	Toll                                           float64 // of a link that needs that part, over the stiffness
-	Tail                                           float64 // how long before the night's end the queue for a scarce kind of core should end
-	XPrice, XNear, Herd, Scarce, X2044, X1, X2, X3 float64
+	Stiffness float64 // how fast a region's demand for work falls as it would finish later
+	Convexity float64 // how much faster it falls for the latest
+	LinkShare float64 // the part of the time that is left which links are expected to need
+	Toll      float64 // of a link that needs that part, over the stiffness
+	Tail      float64 // how long before the night's end the queue for a scarce kind of core should end
 
 	// Staging.
 	FirstCopy  float64 // how many times the plan's gain it is worth to complete a job that is ready nowhere
@@ -49,7 +48,7 @@ type Weights struct {
 // DefaultWeights returns the tuned weights.
 func DefaultWeights() Weights {
 	return Weights{
-		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2, Scarce: 1e9,
+		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,

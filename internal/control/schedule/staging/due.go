@@ -23,7 +23,7 @@ const (
 func (p *Stager) considerDue(j *state.Job) {
 	u := j.Task.Owner
 	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
-	if j.Home != nil || j.Nearest == nil || j.Due != nil && p.Weights.X1 == 0 || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
+	if j.Home != nil || j.Nearest == nil || j.Due == nil && !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
 		return
 	}
 	var best *state.Region
@@ -32,7 +32,7 @@ func (p *Stager) considerDue(j *state.Job) {
 		if most = j.Spots[r.Index].Lack; j.Spots[j.Nearest.Index].Lack >= most {
 			return
 		}
-		soonest = p.dueCost(j, r) / p.Weights.X1
+		soonest = p.dueCost(j, r) / 2
 	}
 	for _, r := range p.Regions {
 		if j.Spots[r.Index].Lack >= most || !p.mayStage(j, r) || len(r.Due) >= maxDue && !hurried {

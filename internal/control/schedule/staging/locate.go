@@ -90,11 +90,7 @@ func (p *Stager) rehome(j *state.Job) {
 		p.costs = append(p.costs, cost)
 	}
 	j.SetHome(home)
-	kind := j.Kind()
-	if p.Weights.XPrice == 0 {
-		kind = 0
-	}
-	j.Group = p.Plan.Move(j.Group, kind, p.costs, j.Work())
+	j.Group = p.Plan.Move(j.Group, j.Kind(), p.costs, j.Work())
 }
 
 // nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.

@@ -2,7 +2,6 @@ package staging
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/state"
@@ -47,20 +46,6 @@ func (p *Stager) impatience(j *state.Job) float64 {
 	return p.Weights.Impatience * late * p.Plan.UsualToll * float64(j.Spots[j.Nearest.Index].Lack) / j.Work()
 }
 
-// novelty scales the gain of a further copy of f for j, which has a home. The plan counts on one such copy, and every idle link would otherwise make its own.
-func (p *Stager) novelty(j *state.Job, f *state.File, r *state.Region) float64 {
-	if !j.Divisible() {
-		return math.Pow(float64(j.Spots[j.Nearest.Index].Lack)/float64(j.Spots[r.Index].Lack), p.Weights.XNear)
-	}
-	copies := 1.0
-	for i, other := range p.Regions {
-		if j.Spots[i].Lack > 0 && p.Plan.Regions[i].Finish < p.Plan.Regions[j.Home.Index].Finish && !f.Lacks(other) {
-			copies++
-		}
-	}
-	return math.Pow(copies, -p.Weights.Herd)
-}
-
 // tally adds up what a byte of f is worth to some regions, all at once since most of the cost is in visiting the readers.
 //
 // A reader spreads its gain over all that it lacks there, so a file is worth more the nearer it brings jobs to being
@@ -75,7 +60,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 		}
 		wait := state.Never
 		if j.Home != nil && j.Home.Cores > 0 && p.Now-j.Entered < p.Overdue() {
-			wait = max(j.Home.Queued(), p.Weights.XPrice*p.ScarceQueue(j, j.Home))
+			wait = p.WaitAtHome(j)
 		}
 		if wait == 0 {
 			continue
@@ -99,8 +84,6 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
 			if j.Home == nil {
 				gain = (gain + p.impatience(j)) * p.nearness(j, r)
-			} else {
-				gain *= p.novelty(j, f, r)
 			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			if ratio < 1 {

@@ -97,6 +97,8 @@ type placement struct {
 	Scattered bool    // no region holds all its inputs, but each step could run somewhere
 	Due       *Region // whose link is to complete its inputs, whatever they are worth
 	Deferred  bool    // every region would have to fetch some of its inputs again, and none can afford that
+
+	homedAs balance.Kind // under which its home counts it
 }
 
 // Work is the core-seconds that j is expected to take.

@@ -20,6 +20,8 @@ type Region struct {
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
 	running    float64 // core-seconds that its runs had left when they were last reviewed
 
+	workByKind [balance.Kinds]float64 // Work, by the kind of core that it needs
+
 	shapes     []*Shape
 	shapeByKey map[shapeKey]*Shape
 	Boards     [Tiers]board
@@ -88,19 +90,19 @@ func (r *Region) Queued() float64 {
 	return max(r.Work, 0) * max(0, -float64(r.Idle())/float64(max(r.HomedCores, 1))) / max(r.Capacity(), 1)
 }
 
-// ScarceQueue is how long r's cores of the scarce kind that j needs will take for the jobs whose home it is. It is 0 if any core will do.
-func (s *Grid) ScarceQueue(j *Job, r *Region) float64 {
-	kind := j.Kind()
+// WaitAtHome is how long j, which has a home, may wait there for a core of the kind that it needs.
+func (s *Grid) WaitAtHome(j *Job) float64 {
+	r, kind := j.Home, j.homedAs
 	if kind == balance.AnyCore {
-		return 0
+		return r.Queued()
 	}
-	return max(r.Unsaved, 0) / max(s.Plan.Regions[r.Index].Markets[kind].Cores, 1)
+	return max(r.Queued(), r.workByKind[kind]/max(s.Plan.Regions[r.Index].Markets[kind].Cores, 1))
 }
 
 // SetHome counts j's work toward r, which may be nil, in place of its old home.
 func (j *Job) SetHome(r *Region) {
 	j.Home.count(j, -1)
-	j.Home = r
+	j.Home, j.homedAs = r, j.Kind()
 	j.Home.count(j, 1)
 }
 
@@ -109,6 +111,7 @@ func (r *Region) count(j *Job, sign int) {
 		return
 	}
 	r.Work, r.HomedCores = r.Work+float64(sign)*j.Work(), r.HomedCores+sign*j.Need.Cores
+	r.workByKind[j.homedAs] += float64(sign) * j.Work()
 	if !j.Saves {
 		r.Unsaved += float64(sign) * j.Work()
 	}
