@@ -39,7 +39,7 @@ and the row without probes holds. That is known issue 2062. The two that stay wr
 
 | | 0.6.0 | Now |
 |---|---|---|
-| Lines in `python/src/tess` | 3,921 | 3,916 |
+| Lines in `python/src/tess`, before the trial below | 3,921 | 3,916 |
 | Of them, for paths (`view`, `lacking`, `paths`, `files`; `places`, `ledger`) | 614 | 305 |
 | Of them, for the analysis of effects, with its digests | 553 | 184 |
 
@@ -89,11 +89,25 @@ and their class's cache was the job's new one. An object whose name, parameters 
 **The default `reduce` asks.** Equal ranges hide a per-event array, and 100 bins over 100 events look like one. So the job calls the function once more, in a fork and on fewer events, and compares shapes.
 Every tuple is refused: `(sum, count)` should be added, `np.histogram`'s edges must not be, and 0.6.0 joined both end to end.
 
+## An independent trial
+
+An independent model tester, who wrote none of this, ran about 90 fresh analyses over real files on a local grid, and compared them with the direct answer and some with 0.6.0. Four kinds needed a change.
+They add 38 lines, so the package has 3,954, which is 33 more than 0.6.0.
+
+| Found | Change | Not chosen |
+|---|---|---|
+| `{"counts": c, "edges": e}`, the obvious answer to the refusal of a tuple, gave edges of 0, 12, 24 for 0, 2, 4 in silence. 0.6.0 added no dictionaries. | The default `reduce` refuses an array that rises, is equal in two ranges, and is one longer than another's axis. | Keeping one copy would guess. Refusing every constant would refuse a count of ranges and an empty histogram, so other constants, such as bins' centres, are still added. |
+| A partly filled `np.empty` was refused: its leftovers were steady at home, and differed in the control. | The repeats at home run with glibc's `M_PERTURB`, so leftovers are not steady. A variable that differs among job, caller and control is only unchecked. | Patching `np.empty` would hide it from numba. |
+| A time stamp or a host's name in a result was refused. | If only texts and keys differ, and the control has none of the job's that the caller lacks, the result is unchecked. | Warning of numbers too. Another version of a package in the job looks just the same, and `result(check=False)` costs no new run. |
+| A script's `default_rng(seed)` with `seed=None` was refused, which 0.6.0 seeded anew. | It is seeded anew with a warning. A module's is still its import's own. | The refusal guarded a computed seed of 97 to 128 bits, which is far rarer, and is now warned of. |
+
+numba 0.68 over awkward 2.9's arrays fails with an LLVM error at home and on 0.6.0 too, so that is between those two packages.
+
 ## The nine that the prototype left wrong when masked
 
 | Bug | Now |
 |---|---|
-| 1511, a long seed | Right by construction: an ambiguous generator is the import's own, or is refused. |
+| 1511, a long seed | An ambiguous generator is the import's own. A script's is seeded anew, with a warning. |
 | 1334 (two), 1607, 2062 (four) | Refused, by the probes. |
 | 1336, a set's order | Still wrong. A job could be given the caller's secret for hashes only by intercepting the interpreter's first `getrandom`, and every task's key would then change with the session. Refusing each reordered list of texts would refuse `list(set(columns))`. At home, too, that answer changes with the session. |
 

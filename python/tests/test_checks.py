@@ -152,6 +152,38 @@ CASES = {
         "    for name in set('abcdefgh'): last = ord(name)\n    return len(events)",
         "^gave 3800$",
     ),
+    "memory that nothing has written": (
+        "np.setbufsize(16)\ndef fn(events):\n"
+        "    np.full(3001, 1.0 * np.getbufsize())  # which is freed, and handed out again\n"
+        "    buffer = np.empty(3001)\n    buffer[: len(events)] = 1\n"
+        "    return int(buffer[: len(events)].sum())",
+        "^gave 3800$",
+    ),
+    "a value that each process has for itself": (
+        "def fn(events):\n    variables = len(str(os.environ))\n    return len(events)",
+        UNCHECKED + ".*the machine or the time: .* variables add up",
+    ),
+    "the name of the host": (
+        f"def fn(events):\n    host = 'node' if {IS_JOB} else 'desk'\n"
+        "    return {'hosts': {host}, host: len(events)}",
+        r"'node': 3800} the result of task \d+ is unchecked: .*the machine or the time",
+    ),
+    "a setting in a text, beside the name of the host": (
+        f"np.setbufsize(16)\nfn = lambda events: [str({IS_JOB}), str(np.getbufsize())]",
+        DIFFERS,
+    ),
+    "a seed that may be None": (
+        "def make(seed=None): return np.random.default_rng(seed)\nRNG = make()\nfn = lambda events: RNG.random()",
+        r"^gave \S+ .*is taken to have no seed",
+    ),
+    "a histogram's edges": (
+        "fn = lambda events: dict(zip(('counts', 'edges'), np.histogram(events.number.to_numpy(), 4, (0, 4000))))",
+        r"cannot join result\['edges'\], the edges of",
+    ),
+    "counts that rise, beside shorter ones": (
+        "fn = lambda events: {'a': np.arange(3.0) * events.number[-1], 'b': np.ones(2), 'c': np.arange(5.0)}",
+        r"^gave {'a'",
+    ),
     "the last digits": (f"fn = lambda events: len(events) * (1 + 1e-9 * {IS_JOB})", r"^gave 3800.00000\d*$"),
     "an event more": (f"fn = lambda events: len(events) + {IS_JOB}", DIFFERS),
     "an event more on another processor": (
@@ -197,7 +229,8 @@ CASES = {
     ),
     "no tracer": ("fn, options = len, dict(env={'TESS_TRACE': '0'})", UNCHECKED + ".* does not trace names"),
     "a histogram that is used again": (
-        "H = np.zeros(4, int)\ndef fn(events):\n    H[:] = np.bincount(events.number.to_numpy() // 100 % 4, minlength=4)\n"
+        "H = np.zeros(4, int)\ndef fn(events):\n"
+        "    H[:] = np.bincount(events.number.to_numpy() // 100 % 4, minlength=4)\n"
         "    return H\noptions = dict(chunk_size=100)",
         r"^gave \[1000 1000  900  900\]$",
     ),

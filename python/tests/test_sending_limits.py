@@ -212,7 +212,7 @@ def test_a_long_seed_that_is_computed_is_not_taken_for_none(tmp_path):
     module = "import numpy as np\nRNG = np.random.default_rng(int('9' * 38))\ndef fn(): return RNG.random()"
     expected, got = both(tmp_path, module)
     assert got == expected
-    assert "had a long seed or none" in python(tmp_path, module + SEND)
+    assert "long seed or none, so it is taken to have no seed" in python(tmp_path, module + SEND)
 
 
 @pytest.mark.xfail(reason="a hook that no sent code names may hold a password, so what it reads is not sent")

@@ -2,7 +2,7 @@
 
 import collections
 import copy
-from collections.abc import Iterator, Mapping, MutableMapping
+from collections.abc import Iterable, Iterator, Mapping, MutableMapping
 from typing import Any, NoReturn
 
 _PER_EVENT = "to keep a value for each event, return a list, as from .tolist(); to add arrays, give them a fixed shape"
@@ -20,6 +20,13 @@ def _is_array(value: object) -> bool:
 def _is_by_key(value: object) -> bool:
     """A Counter's own + drops what is not positive."""
     return isinstance(value, Mapping) and getattr(type(value), "__add__", None) in (None, collections.Counter.__add__)
+
+
+def _are_edges(a: Any, b: Any, beside: Iterable[Any]) -> bool:
+    """Tell an array that rises, is the same for other events, and is one longer than an axis of another."""
+    if not (type(a).__name__ == type(b).__name__ == "ndarray" and a.shape == b.shape and a.ndim == 1 and len(a) > 2):
+        return False
+    return (a == b).all() and (a[1:] > a[:-1]).all() and any(len(a) - 1 in getattr(x, "shape", ()) for x in beside)
 
 
 def _shape(array: Any) -> object:
@@ -54,6 +61,8 @@ def add(a: Any, b: Any, where: str = "") -> Any:
     if _is_by_key(a) and _is_by_key(b):
         joined = copy.copy(a) if isinstance(a, MutableMapping) else dict(a)
         for key, item in b.items():
+            if key in a and _are_edges(a[key], item, b.values()):
+                _refuse(f"{where}[{key!r}]", "the edges of a histogram's bins: return only its counts")
             joined[key] = add(a[key], item, f"{where}[{key!r}]") if key in a else item
         return joined
     if isinstance(a, set | frozenset):

@@ -20,7 +20,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import comparing, forks, ledger, parcel, results, witness
+from tess import comparing, forks, ledger, parcel, places, results, witness
 from tess.comparing import Flat
 from tess.sending import Sent
 from tess.witness import Evidence, Probes, Watcher, Witness
@@ -30,6 +30,7 @@ _REMEDY = (
     "setup=, give variables in env=, keep what you change in a global and not in a cache, and sort the sets that you "
     "loop over. If the difference is meant, use check=False"
 )
+_M_PERTURB = -6
 _STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|NPY_).*|.*_THREADS")
 
 
@@ -95,6 +96,7 @@ class Caller:
 
     def _judge(self, witnesses: list[Witness], seconds: float, lacked: str | None) -> str:
         """Say what is wrong with the witnesses. `lacked` is a file that a job's import did not find."""
+        doubt = None
         for seen, theirs, ours, probes in self._apart(self._in_turn, witnesses, seconds):
             runs, is_seeded = self._apart(self._again, seen, 2 * seconds)
             outer = comparing.difference(theirs, ours)
@@ -102,13 +104,20 @@ class Caller:
                 raise forks.Failed("gives another answer each time that it gets the same events")
             inner = comparing.inner(seen.probes, probes, [steady for _, steady in runs])
             may_be_rounding = seen.machine != witness.machine() and comparing.is_near(theirs, ours)
-            if not lacked and (may_be_rounding if outer else inner):
+            is_in_texts = outer and comparing.have_same_numbers(theirs, ours)
+            if not lacked and (may_be_rounding or is_in_texts if outer else inner):
                 fresh, fresh_probes = self._apart(self._fresh, seen, seconds + 30)
+                if is_in_texts and comparing.texts(theirs) & comparing.texts(fresh) <= comparing.texts(ours):
+                    doubt, outer = outer, None
                 outer = outer and comparing.difference(fresh, ours) and outer
                 inner = {key: inner[key] for key in comparing.inner(fresh_probes, probes) if key in inner}
+                for key in inner.keys() & comparing.inner(fresh_probes, seen.probes).keys():  # all three differ
+                    doubt = inner.pop(key)
             if what := outer or next(iter(inner.values()), None):
                 remedy = f"A job's import did not find {lacked}: put it in send=. {_REMEDY}" if lacked else _REMEDY
                 return f"for {seen.where} the function computes something else in a job than here: {what}.\n{remedy}"
+        if doubt:
+            raise forks.Failed(f"differs from a job's in what may come from the machine or the time: {doubt}")
         return ""
 
     def _apart(self, work: Callable[[Any], Any], seen: object, seconds: float) -> Any:
@@ -136,6 +145,8 @@ class Caller:
         """Return more runs, and whether the last took a seed from the system."""
         seeds, watcher, runs, start = list[int](), Watcher(self._own), list[Any](), time.monotonic()
         vars(random)["_urandom"] = lambda size: (seeds.append(size), os.urandom(size))[1]  # type: ignore[func-returns-value]
+        with suppress(OSError):  # so that what np.empty leaves unwritten is not steady
+            places.call("mallopt", _M_PERTURB, 1)
         while len(runs) < 2 or (len(runs) < 30 and time.monotonic() < start + 1):
             seeds.clear()
             runs.append(repeat(self._work, self._classes, seen, watcher))

@@ -107,6 +107,16 @@ def difference(theirs: Flat, ours: Flat) -> str | None:
     return None
 
 
+def texts(flat: Flat) -> set[tuple[str, str]]:
+    return {(way, leaf if type(leaf) is str else "") for way, leaf in flat.items()}
+
+
+def have_same_numbers(theirs: Flat, ours: Flat) -> bool:
+    """Tell values that differ only in their texts and keys."""
+    a, b = ({str(i): "" if type(x) is str else x for i, x in enumerate(side.values())} for side in (theirs, ours))
+    return not difference(a, b)
+
+
 def is_near(theirs: Flat, ours: Flat) -> bool:
     """Tell a difference that another processor may make, by rounding a few events across a cut or a bin's edge."""
     apart = total = 0.0

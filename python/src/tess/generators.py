@@ -11,12 +11,14 @@ import linecache
 import pickle
 import random
 import sys
+import warnings
 from collections.abc import Iterator
 from contextlib import suppress
 from types import ModuleType
 from typing import Any, NoReturn
 
-from tess import twister
+from tess import kept, twister
+from tess.mapping import Unchecked
 
 _UNKNOWN = object()
 
@@ -132,7 +134,10 @@ class Generators:
             if is_systems and entropy not in self._seeds(*makers):
                 if _is_from_its_seed(bits):
                     if _UNKNOWN in (seeds := self._seeds(*makers)) and None not in seeds:
-                        _refuse(f"your code does not show whether a {makers[-1]} had a long seed or none")
+                        doubt = f"your code does not show whether a {makers[-1]} had a long seed or none"
+                        if id(value) in kept.held(self._own):  # so that the job uses its import's
+                            _refuse(doubt)
+                        warnings.warn(f"{doubt}, so it is taken to have no seed", Unchecked, stacklevel=1)
                     return _fresh, (kind, type(bits))
                 if not self._all_have_seeds(*makers):
                     _refuse(f"your code does not show whether a {makers[-1]} that jumped or got a state had a seed")

@@ -86,10 +86,13 @@ def _walk(roots: Iterable[tuple[tuple[Any, ...], Any]], own: set[str]) -> dict[i
     return found
 
 
+def held(own: dict[str, ModuleType]) -> dict[int, tuple[tuple[Any, ...], Any]]:
+    return _walk((((name, key), item) for name in own for key, item in globals_of(own[name])), {*own, "__main__"})
+
+
 def find(name: str, value: object, own: dict[str, ModuleType], attempt: Callable[[Any], object]) -> Iterator[Any]:
     """Yield the innermost parts of a value on which `attempt` fails, each with its Kept, to be left out at once."""
-    names = {*own, "__main__"}
-    places = _walk((((module, key), item) for module in own for key, item in globals_of(own[module])), names)
+    names, places = {*own, "__main__"}, held(own)
     for way, part in sorted(reversed(_walk([((), value)], names).values()), key=lambda p: bool(_parts(p[1], names))):
         try:
             attempt(part)
