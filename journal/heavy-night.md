@@ -25,9 +25,9 @@ Release 0.6's planner on `heavy-night` at 1,000 slots: means of seeds 9001 to 90
 
 A slot computes for 6.5 of the 17.5 hours, waits for data for 3.4, and is idle for 6.9, nearly all at the end.
 
-1. **The caches set the body of the night.** Jobs read 40 PB, and caches serve about 55, since blocks make 1.57 times the columns and crashed and cut jobs copy again. That is 7.7 h of every cache at its limit. Faster links do nothing for the first 90%: the planner uses them to copy more, and the copies load the caches.
+1. **The caches set the body of the night.** Jobs read 40 PB, and caches serve 55 to 58, since blocks make 1.57 times the columns and crashed and cut jobs copy again. That is nearly 8 h of every cache at its limit. Faster links do nothing for the first 90%: the planner uses them to copy more, and the copies load the caches.
    The guess had been that links come first, as they do in the bound.
-2. **The links set the end.** Origins send 1.5 times the cold bytes, and cold work is left until last, when most slots stand idle behind the links.
+2. **The links set the end.** In one night origins sent 1.7 times the cold bytes (1.5 at 8,000 slots), and cold work is left until last, when most slots stand idle behind the links.
 3. **The last 1% takes five hours.** In the night that was traced, it was a few jobs that had been let in to stream behind a small region's link, while every other link idled.
 4. **Outputs, sites' links, crashes and uneven machines hardly show yet.** They will once the first three are mended.
 
