@@ -68,7 +68,7 @@ Alone, it takes the two bold figures to 1.38 and 1.37. With `--first r1` on 64 f
 - **Confined jobs first, and fewer duplicate copies.** The first put a confined job before fair share once its region's steady queue needed half of the time that was left. The second cut the gain of a further copy where
   another region had begun one. Together they gained 0.027 ± 0.010 on seeds 9017 to 9032 of `night`. On 32 fresh seeds of eight scenarios they gave -0.017 to +0.019, and +0.001 on average. The second was not timed alone.
 - **Merging pieces into their jobs' classes.** `PiecesTag` was made for pilots that could not run pieces, but it also gives pieces their own lanes and feeds. Without it 0.7 took 0.009 ± 0.008 longer on 32 seeds and 0.016 ± 0.008 on 32 fresh ones,
-  and `stampede` 0.012 ± 0.012 less. That does not show it to be no worse, so the tag stays. Why the split might help was not traced.
+  and `stampede` 0.012 ± 0.012 less. That does not show it to be no worse, so the tag stays, on every machine; the flags that said who could run pieces are gone, with no change to the table of nights. Why the split might help was not traced.
 
 ## Wrong guesses
 

@@ -8,7 +8,7 @@ import (
 
 func (w *world) newScheduler() (err error) {
 	cfg := schedule.Config{
-		Policy: w.Policy, Weights: w.Weights, Pieces: true, Lease: w.lease, Interval: w.CheckpointIntervalS, HalfLife: w.HalfLifeS(),
+		Policy: w.Policy, Weights: w.Weights, Lease: w.lease, Interval: w.CheckpointIntervalS, HalfLife: w.HalfLifeS(),
 		Links: map[string]float64{}, Egress: map[string]float64{},
 	}
 	if w.AsReplayed {

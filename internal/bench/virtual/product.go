@@ -55,7 +55,7 @@ func gpuTag(gpus int) []string {
 func (p *pilot) machine() schedule.Machine {
 	return schedule.Machine{
 		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20},
-		Reclaimable: p.reclaimable, Site: p.Site, Pieces: true, Tags: gpuTag(p.GPUs),
+		Reclaimable: p.reclaimable, Site: p.Site, Tags: gpuTag(p.GPUs),
 	}
 }
 

@@ -192,7 +192,6 @@ type pilot struct {
 	id     uint64
 	seq    uint64
 	tags   []string
-	pieces bool
 
 	actedOn uint64            // the newest answer's request
 	gotAt   map[string]uint64 // by attempt: the request during which its binding first came
@@ -219,7 +218,7 @@ func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
 	p.seq++
 	return &api.SyncRequest{
 		Incarnation: p.id, Seq: p.seq, HoldS: 0.05, DirectoryEpoch: p.g.Directory().GetEpoch(),
-		Machine: &api.Machine{Tags: p.tags, Pieces: p.pieces, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
+		Machine: &api.Machine{Tags: p.tags, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
 		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(), Trouble: req.GetTrouble(),
 	}
 }

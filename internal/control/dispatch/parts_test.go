@@ -20,7 +20,6 @@ func (p *pilot) finishTwoPieces() {
 	cut := []*queue.Op{{Bind: &queue.Run{Attempt: &api.Attempt{Id: id, Region: "r0", EndStep: 1, Steps: 2}}}, {Undo: id}}
 	g.command(&queue.Command{Kind: &queue.Command_Batch{Batch: &queue.Batch{Ops: cut}}})
 	g.elect()
-	p.pieces = true
 	for range 2 {
 		b := p.take()
 		if b.GetPiece().GetEndStep() != b.GetId().GetPiece()+1 || b.GetPiece().GetToStores() {

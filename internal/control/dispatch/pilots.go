@@ -341,7 +341,7 @@ func (r *reconciler) enrol(p *pilot) {
 func machine(m *api.Machine, region string) schedule.Machine {
 	return schedule.Machine{
 		Region: region, Resources: m.GetTotal().Vector(),
-		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Pieces: m.GetPieces(),
+		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(),
 	}
 }
 

@@ -73,7 +73,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 
 func (g *generation) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
-		Policy: g.settings.GetPolicy(), Pieces: true, Lease: g.lease(), HalfLife: g.settings.GetHalfLifeS(),
+		Policy: g.settings.GetPolicy(), Lease: g.lease(), HalfLife: g.settings.GetHalfLifeS(),
 		MaxRunning: int(g.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
 		Links: map[string]float64{}, Egress: map[string]float64{},
 	}

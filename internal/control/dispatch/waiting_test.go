@@ -104,7 +104,6 @@ func TestEveryJobEndsWhateverCrossesItsBindings(t *testing.T) {
 			defer finish()
 			for i := range pieces {
 				p := g.pilot(fmt.Sprint("p", i))
-				p.pieces = true
 				working.Go(func() { pieces[i] = p.work(stop) })
 			}
 			var submitted []uint64
@@ -154,7 +153,6 @@ func TestAJobThatIsReleasedFromAHeldTaskRunsWhole(t *testing.T) {
 	g.control(queue.Control_ACTION_HOLD, task)
 	g.control(queue.Control_ACTION_RELEASE, task, 0)
 	p := g.pilot("p")
-	p.pieces = true
 	b := p.take()
 	if b.Id.Job != 0 || b.Piece != nil {
 		t.Fatalf("the pilot got %v, as the piece %v", b.Id, b.Piece)

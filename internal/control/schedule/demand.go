@@ -18,7 +18,6 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 	old, had := s.supplies[factory]
 	delete(s.supplies, factory)
 	if pilots > 0 {
-		m.Pieces = true // a factory starts pilots as new as itself
 		sh := s.state.Shape(s.state.Region(m.Region), m)
 		sh.Potential += pilots
 		sh.Factories++

@@ -29,7 +29,7 @@ type rig struct {
 
 func newRig(t testing.TB, cfg Config) *rig {
 	g := &rig{t: t, waiting: map[JobID]Job{}, ranks: map[string]map[uint64]Rank{}, origin: func(uint64) string { return "" }}
-	cfg.Lease, cfg.HalfLife, cfg.Pieces = lease, 86400, true
+	cfg.Lease, cfg.HalfLife = lease, 86400
 	var err error
 	if g.Scheduler, err = New(cfg, g); err != nil {
 		t.Fatal(err)

@@ -36,7 +36,7 @@ func TestAJobThatWasNeverSeenIsSpreadOverAnIdleGridAtOnce(t *testing.T) {
 			}
 			for i := range 10 {
 				g.hold(regions[i%len(regions)], files...)
-				g.join(Machine{Resources: Resources{Cores: 4}, Region: regions[i%len(regions)], Pieces: true})
+				g.join(Machine{Resources: Resources{Cores: 4}, Region: regions[i%len(regions)]})
 			}
 			job := inSteps(steps, files...)
 			g.submit(Task{User: "u"}, job)
@@ -55,15 +55,13 @@ func TestAJobThatWasNeverSeenIsSpreadOverAnIdleGridAtOnce(t *testing.T) {
 	}
 }
 
-func TestJobsStayWholeWhileTheQueueIsLongOrThePilotIsOld(t *testing.T) {
-	for jobs, pieces := range map[int]bool{100: true, 1: false} {
-		g := newRig(t, Config{})
-		g.hold("a", 1, 2, 3)
-		g.join(Machine{Resources: Resources{Cores: 4}, Region: "a", Pieces: pieces})
-		g.submit(Task{User: "u"}, many(jobs, inSteps(4, 1, 2, 3))...)
-		if got := ranges(g.match()); !slices.Equal(got, slices.Repeat([][2]uint32{{0, 12}}, min(jobs, 4))) {
-			t.Errorf("of %d jobs, bound %v", jobs, got)
-		}
+func TestJobsStayWholeWhileTheQueueIsLong(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", 1, 2, 3)
+	g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"})
+	g.submit(Task{User: "u"}, many(100, inSteps(4, 1, 2, 3))...)
+	if got := ranges(g.match()); !slices.Equal(got, slices.Repeat([][2]uint32{{0, 12}}, 4)) {
+		t.Errorf("bound %v", got)
 	}
 }
 
@@ -71,8 +69,8 @@ func TestStepsRunWhereTheirFilesAre(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2)
 	g.hold("b", 3)
-	a := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Pieces: true})
-	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b", Pieces: true})
+	a := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
 	g.submit(Task{User: "u"}, inSteps(1, 1, 2, 3))
 	for steps := uint32(0); steps < 3; {
 		g.pass(1)
@@ -88,7 +86,7 @@ func TestStepsRunWhereTheirFilesAre(t *testing.T) {
 func TestARunningJobGivesItsUnstartedStepsToSlotsThatJoin(t *testing.T) {
 	g := newRig(t, Config{})
 	g.hold("a", 1, 2)
-	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Pieces: true})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	job := inSteps(10, 1, 2)
 	g.submit(Task{User: "u"}, job)
 	first := g.match()[0]
@@ -97,7 +95,7 @@ func TestARunningJobGivesItsUnstartedStepsToSlotsThatJoin(t *testing.T) {
 	if trims := g.Trims(); first.End != 20 || len(trims) > 0 {
 		t.Fatalf("alone in its slot it was bound as %+v, and trimmed as %v", first, trims)
 	}
-	g.join(Machine{Resources: Resources{Cores: 3}, Region: "a", Pieces: true})
+	g.join(Machine{Resources: Resources{Cores: 3}, Region: "a"})
 	g.pass(2)
 	trims := g.Trims()
 	if len(trims) != 1 || trims[0].End < 4 || trims[0].End > 9 {
@@ -116,7 +114,7 @@ func TestARunningJobGivesItsUnstartedStepsToSlotsThatJoin(t *testing.T) {
 func TestSavedStepsStayWithTheFirstPiece(t *testing.T) {
 	g := newRig(t, Config{})
 	g.hold("a", 2)
-	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a", Pieces: true})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
 	job := inSteps(4, 1, 2)
 	job.Next, job.CutFrom = 4, 6
 	g.submit(Task{User: "u"}, job)
@@ -127,7 +125,7 @@ func TestSavedStepsStayWithTheFirstPiece(t *testing.T) {
 
 func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
 	g := newRig(t, Config{})
-	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Pieces: true})
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 	job := inSteps(4, 1)
 	job.ID = AttemptID{JobID: JobID{Task: g.submit(Task{User: "u"}, job)}, Attempt: 1}
 	g.match()
@@ -147,7 +145,7 @@ func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
 func TestPiecesThatStreamHaveNoFileStagedWhole(t *testing.T) {
 	g := newRig(t, Config{Links: links()})
 	g.hold("a")
-	g.join(Machine{Resources: Resources{Cores: 16}, Region: "a", Pieces: true})
+	g.join(Machine{Resources: Resources{Cores: 16}, Region: "a"})
 	g.submit(Task{User: "u", Streams: true}, inSteps(10_000, 1, 2, 3, 4))
 	bound := g.pass(5)
 	if staged := g.ordered("a"); len(bound) < 12 || len(staged) > 0 {
@@ -160,7 +158,7 @@ func TestAJobInStepsGivesItsSlotToALongJobThatCannotBeCut(t *testing.T) {
 	for estimate, want := range map[float64]int{1: 0, 100_000: 1} {
 		g := newRig(t, Config{})
 		g.hold("a", 1)
-		g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Pieces: true})
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
 		job := inSteps(20, 1)
 		job.Estimate = 100_000
 		g.submit(Task{User: "u"}, many(30, job)...)

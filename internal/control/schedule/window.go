@@ -158,7 +158,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
 		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
-	if !g.Config.Pieces || !g.Planned() {
+	if !g.Planned() {
 		j.CutFrom = j.End
 	}
 	for i, in := range spec.Inputs {

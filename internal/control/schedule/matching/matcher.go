@@ -96,8 +96,7 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 // Takes reports whether p may start j now, if j fits.
 func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 	u, r := j.Task.Owner, p.Shape.Region
-	whole := j.Spots[r.Index].Absent == 0 || j.Streamed == r || !m.Planned()
-	return !u.Capped && (p.Only == nil || p.Only == u) && (whole || p.Machine.Pieces) && !m.Avoids(j, p) && m.stager.Admits(j, r)
+	return !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && m.stager.Admits(j, r)
 }
 
 // choose returns the job that p should start now, if any.
@@ -117,7 +116,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 		return nil
 	}
 	b := &r.Boards[t]
-	if b.Root == nil || t == state.PartialTier && m.Planned() && !p.Machine.Pieces {
+	if b.Root == nil {
 		return nil
 	}
 	takes := func(j *state.Job) bool { return (j.Reserved == nil || j.Need.Fits(p.Free)) && m.Takes(p, j) }

@@ -13,7 +13,7 @@ import (
 func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	r := p.Shape.Region
 	first, end = j.ID.Piece, j.End
-	if !j.Divisible() || !p.Machine.Pieces || j.Through > 0 {
+	if !j.Divisible() || j.Through > 0 {
 		return first, end
 	}
 	if j.Spots[r.Index].Absent > 0 && j.Streamed != r {

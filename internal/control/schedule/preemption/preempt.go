@@ -121,7 +121,7 @@ func (p *Preempter) holdsUp(v *state.Run, next *state.Job) bool {
 // trim asks v to give up the steps that it would not reach in so many seconds, and reports whether there are any.
 func (p *Preempter) trim(v *state.Run, keep float64) bool {
 	j := v.Job
-	if !j.Divisible() || v.Trimming || !v.Pilot.Machine.Pieces || v.Left <= 0 {
+	if !j.Divisible() || v.Trimming || v.Left <= 0 {
 		return false
 	}
 	step := max(v.Step, j.Next)

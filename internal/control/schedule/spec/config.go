@@ -7,7 +7,6 @@ type Config struct {
 	Interval   float64 // the default between saves, where time is scaled by more than the lease is; 0 is five leases
 	HalfLife   float64 // of fair-share usage
 	MaxRunning int     // jobs per user; 0 is no limit
-	Pieces     bool    // jobs may be cut into pieces
 	Window     int     // least number of waiting jobs to look at; 0 is the default
 	Weights    Weights // the zero value is DefaultWeights
 	// GroupWeights gives groups their shares, which their users divide. Any other user weighs 1.

@@ -128,7 +128,6 @@ type Machine struct {
 	Resources
 	Tags        []string
 	Reclaimable bool
-	Pieces      bool    // it can run a piece of a job, and give up steps
 	Site        string  // whose machines are taken back at one rate
 	Deadline    float64 // when its time ends; 0 is never
 	OneUser     bool    // serves only the user of its first job

@@ -22,7 +22,7 @@ type Size struct {
 // NarrowBit marks jobs that fit any slot; an offer without it asks for a more demanding one. No tag hashes to it.
 const NarrowBit = 1 << 62
 
-// PiecesTag is on machines that can run pieces, and on the classes of pieces.
+// PiecesTag is on every machine, and gives pieces classes of their own. Nights were no shorter without it (journal/steady-cores.md).
 const PiecesTag = "\x01pieces"
 
 // nothing returns the size that fits no offer, which is the identity of least.

@@ -73,9 +73,7 @@ type shapeKey struct {
 
 // Shape returns that of a machine, and makes it if it is new.
 func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
-	if m.Pieces {
-		m.Tags = append(slices.Clip(m.Tags), PiecesTag)
-	}
+	m.Tags = append(slices.Clip(m.Tags), PiecesTag)
 	key := shapeKey{r, nil, classKey{m.Slot(), tagKey(m.Tags)}}
 	if m.Reclaimable {
 		if s.Sites[m.Site] == nil {
