@@ -95,11 +95,20 @@ Untraced runs have the hold and the polling, and their gaps. A failed write-back
 A traced program is woken by signals that it ignores, such as `SIGCHLD`, as it is by a stop. So `epoll_wait` may give `EINTR`, and a large write to a full pipe comes back short. Python with `-u` would drop the rest.
 The tracer sees such a `write`, `writev`, `send` or `sendmsg`, and if the next does not go on from there, the program is started again untraced. So is one whose `recv` with `MSG_WAITALL`, or large read of random bytes, is cut short.
 At first a short write counted only if the signal stopped its own thread. But any busy thread of the process may take the signal, and a disk with too little room cuts a write short with no error at all.
-So every short write that was meant to wait now counts, unless a handler ran. A short read may be the end of its file, so it still needs the signal.
+So every short write that was meant to wait now counts, unless a handler ran. So does a short read of random bytes, and one with `MSG_WAITALL` if a copy of its socket shows no other cause: a stream that blocks, has no time limit and has not ended.
+Any other short read still needs the signal. Before that, a test whose second thread took the signal got past the tracer in 5 of 12 reads.
 For a program of amd64 the tracer turns such an `EINTR` into a restart. On arm64 it cannot, since the first argument is gone by then.
 At first it restarted every call, and each with its whole time limit: `asyncio.sleep(3)` took 32 s beside children that ended 2 s apart. So a wait that is given a time keeps its `EINTR`, as after any stop.
 To shorten the limit instead would take a stop at every `epoll_wait`, to learn when it began.
 An independent model tester found these reads, and that the tracer's `WCONTINUED` took from bash the news that its job had been continued.
+
+A second independent model tester ran 22 small programs traced, untraced and by hand, most with children ending throughout. No output was wrong, but two things remain.
+
+- **Needless second starts.** The tracer knows the rest of a write by its address. Python's buffered files and `multiprocessing` copy a small rest elsewhere before they write it,
+  and `os.urandom` reads its own rest. Each was started again, and the task's other jobs then ran untraced too. To compare the bytes instead would pass a program that drops a rest
+  and goes on with the same bytes, such as zeros. A second start is the smaller harm.
+- **A socket's own time limit** (`SO_RCVTIMEO`) starts anew with each restart: a wait of 1 s took 6 s beside children that ended 0.5 s apart. To keep its `EINTR` would end that,
+  but a program with no handlers may take that for the end of its data. A late timeout is the smaller harm.
 
 A file system that a job mounts itself counts like any other. A program that fills its own tmpfs on purpose needs `TESS_TRACE=0`.
 

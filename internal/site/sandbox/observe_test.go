@@ -488,3 +488,42 @@ os.write(w, bytes(1 << 20))`
 		t.Errorf("after a write that was not to wait, it printed %q and the sandbox saw %v", out, seen)
 	}
 }
+
+// The reader is woken and finds no signal, since another thread has taken it. If it does find it, the read is seen by that.
+func TestAShortReadIsSeenThoughAnotherThreadTakesTheSignal(t *testing.T) {
+	need(t, "python3")
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	const stolen = `
+import os, signal, socket, threading, time
+ours, theirs = socket.socketpair(); theirs.send(b"x")
+def steal():
+    time.sleep(0.1)
+    while True:
+        os.kill(os.getpid(), signal.SIGCHLD)
+        for _ in range(1000): signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
+threading.Thread(target=steal, daemon=True).start()
+`
+	for _, read := range []string{
+		`ours.recv(4, socket.MSG_WAITALL)`, `ours.recvmsg(4, 0, socket.MSG_WAITALL)`,
+		`while len(open("/dev/urandom", "rb", 0).read(1 << 24)) in (1 << 24, *range(4096)): pass`,
+	} {
+		if out, seen := watched(t, c, "python3 -c '"+stolen+read+"'"); !seen.isJust(trace.Untraceable) {
+			t.Errorf("after %s the sandbox saw %v: %s", read, seen, out)
+		}
+	}
+	const sound = `
+import socket, struct
+def read(kind, flags=0, prepare=lambda ours, theirs: None):
+    ours, theirs = socket.socketpair(type=kind); theirs.send(b"x"); prepare(ours, theirs)
+    print(len(ours.recv(4, socket.MSG_WAITALL | flags)), end="", flush=True)
+read(socket.SOCK_DGRAM)
+read(socket.SOCK_STREAM, socket.MSG_DONTWAIT)
+read(socket.SOCK_STREAM, socket.MSG_PEEK)
+read(socket.SOCK_STREAM, 0, lambda ours, theirs: theirs.shutdown(socket.SHUT_WR))
+read(socket.SOCK_STREAM, 0, lambda ours, theirs: ours.setblocking(False))
+read(socket.SOCK_STREAM, 0, lambda ours, theirs: ours.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 0, 1000)))`
+	if out, seen := watched(t, c, "python3 -c '"+sound+"'"); out != "111111" || len(seen) > 0 {
+		t.Errorf("after reads that are short for any program, it printed %q and the sandbox saw %v", out, seen)
+	}
+}

@@ -82,9 +82,13 @@ func infoOf(th *thread) (info callInfo, err error) {
 // called deals with a thread that is about to make a call, and reports whether it may.
 func (t *tracer) called(th *thread) bool {
 	th.call, th.name = nil, ""
-	if left := th.remainder; left != nil && left.read { // no signal came with it
+	switch left := th.remainder; {
+	case left == nil:
+	case left.doubtful: // no signal came with it
 		th.remainder = nil
-	} else if left != nil {
+	case left.read:
+		t.droppedRemainder()
+	default:
 		left.settled = true
 	}
 	info, err := infoOf(th)

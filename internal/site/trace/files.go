@@ -32,9 +32,9 @@ func fileCalls() []call {
 	return []call{
 		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
 		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
-		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(oneBuffer)},
-		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: leftUnread(messageBuffers)},
-		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(firstBuffer)},
+		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(oneBuffer, streamGoesOn(3))},
+		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: leftUnread(messageBuffers, streamGoesOn(2))},
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(firstBuffer, always)},
 		writing("write pwrite64", oneBuffer),
 		writing("writev pwritev pwritev2", listedBuffers),
 		writing("sendto", oneBuffer, seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
@@ -152,7 +152,7 @@ func (t *tracer) read(th *thread, result int64) {
 	t.used(th, result, 0)
 	t.readSignals(th, result)
 	if result >= atomicWrite && uint64(result) < th.args[2] && isEndless(th.file(th.int(0))) {
-		leftUnread(oneBuffer)(t, th, result)
+		leftUnread(oneBuffer, always)(t, th, result)
 	}
 }
 

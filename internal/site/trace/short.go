@@ -23,9 +23,10 @@ const atomicWrite = 4096
 type remainder struct {
 	fd      int
 	address uint64
-	// read marks one that may have met the end of its file, and so counts only if a signal comes with it. A write counts
-	// unless a handler runs: another thread may have taken the signal, and a disk with too little room gives no error either.
-	read bool
+	read    bool
+	// doubtful marks a read that may be short for a cause of its own, such as its end, and so counts only if a signal comes with it. The others
+	// count unless a handler runs: another thread may have taken the signal, and a disk with too little room gives no error either.
+	doubtful bool
 	// settled says that the thread has made another call since, so that no later signal excuses it.
 	settled bool
 }
@@ -98,12 +99,41 @@ func (th *thread) blocks(fd int) bool {
 	return flags&unix.O_NONBLOCK == 0
 }
 
-// leftUnread follows a read that is short only if a signal or the end of its file has come.
-func leftUnread(list buffers) func(*tracer, *thread, int64) {
+// leftUnread follows a read that is meant to be whole. wasCut reports whether only a signal can have made it short.
+func leftUnread(list buffers, wasCut func(*thread) bool) func(*tracer, *thread, int64) {
 	return func(_ *tracer, th *thread, result int64) {
-		if result > 0 && list.after(th, uint64(result)) != 0 {
-			th.remainder = &remainder{read: true}
+		if result > 0 && list.after(th, uint64(result)) != 0 && th.remainder == nil {
+			th.remainder = &remainder{read: true, doubtful: !wasCut(th)}
 		}
+	}
+}
+
+func always(*thread) bool { return true }
+
+// streamGoesOn reports whether the socket of a call, whose flags are in the given argument, had no cause of its own to give less than all.
+func streamGoesOn(flags int) func(*thread) bool {
+	return func(th *thread) bool {
+		if th.int(flags)&(unix.MSG_DONTWAIT|unix.MSG_PEEK|unix.MSG_OOB|unix.MSG_ERRQUEUE) != 0 || !th.blocks(th.int(0)) {
+			return false
+		}
+		process, err := unix.PidfdOpen(numberIn(th.id, "status", "Tgid"), 0)
+		if err != nil {
+			return false
+		}
+		defer unix.Close(process)
+		socket, err := unix.PidfdGetfd(process, th.int(0), 0) // since Linux 5.6
+		if err != nil {
+			return false
+		}
+		defer unix.Close(socket)
+		kind, _ := unix.GetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_TYPE)
+		limit, err := unix.GetsockoptTimeval(socket, unix.SOL_SOCKET, unix.SO_RCVTIMEO)
+		if kind != unix.SOCK_STREAM || err != nil || limit.Nano() != 0 {
+			return false
+		}
+		ended, _ := unix.Poll([]unix.PollFd{{Fd: int32(socket), Events: unix.POLLRDHUP}}, 0)
+		unread, _ := unix.IoctlGetInt(socket, unix.SIOCINQ) // the rest may have come since, and then the end
+		return ended == 0 || unread > 0
 	}
 }
 

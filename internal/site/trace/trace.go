@@ -423,7 +423,7 @@ func (t *tracer) gone(id int, status unix.WaitStatus) {
 	if th := t.threads[id]; th != nil && th.process != nil && status.Signaled() && status.Signal() == unix.SIGKILL {
 		t.killed(th.process)
 	}
-	if th := t.threads[id]; th != nil && th.remainder != nil && !th.remainder.read && status.Exited() {
+	if th := t.threads[id]; th != nil && th.remainder != nil && !th.remainder.doubtful && status.Exited() {
 		t.droppedRemainder()
 	}
 	delete(t.threads, id)
