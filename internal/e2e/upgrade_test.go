@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -182,6 +183,13 @@ func testUpgrade(t *testing.T, commit string) {
 		for _, name := range named(g.Grid, "factory") {
 			g.Signal(name, syscall.SIGTERM)
 			g.Wait(name)
+			// This build wrote its file. Pilots of the old one cannot share a --dir, and its own grids gave them none.
+			argv := g.Process(name).Argv
+			file := argv[slices.Index(argv, "--config")+1]
+			sharedDir, text := regexp.MustCompile(`(?m)^ *- --dir\n.*\n`), must(os.ReadFile(file))
+			if err := os.WriteFile(file, sharedDir.ReplaceAll(text, nil), 0o600); err != nil || !sharedDir.Match(text) {
+				t.Fatalf("take --dir out of %s: %v", text, err)
+			}
 			startNodes(t, g.Grid, name)
 		}
 		if err := localgrid.Install(gridtest.Build(t), program); err != nil {
