@@ -2,7 +2,7 @@
 
 Figures are finish time over the bound in virtual time, at 1,000 slots: the mean, with the worst in brackets. A change is the mean over pairs of nights, with its standard error.
 "0.7" is `night --divisible 0.7`. Trials used seeds 9001 to 9032, and no weight was tuned. Seeds from 9501 were first run afterwards, and decided only what to leave out.
-Nothing here was timed on real processes. The commit "schedule: put five changes to the planner behind trial weights" has the code of every option.
+Only seed 72, below, was run on real processes. The commit "schedule: put five changes to the planner behind trial weights" has the code of every option.
 
 ## The problem
 
@@ -62,6 +62,7 @@ A due job now moves to a region that lacks fewer of its bytes and would need und
 | After | 1.46 | 1.38 | 1.39 | 1.37 | 1.44 |
 
 Alone, it takes the two bold figures to 1.38 and 1.37. With `--first r1` on 64 fresh seeds of that size it gains 0.024 ± 0.014, and the worst goes from 1.96 to 1.84. On 32 of 0.7 at 1,000 slots it gains nothing (+0.007 ± 0.004).
+On real processes, with no saves or outputs, two runs with all three changes took 1.33 and 1.34. Release 0.6 had taken 2.59 and 2.87, on a smaller machine.
 
 ## What was not kept
 
