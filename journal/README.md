@@ -18,6 +18,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Refetching less: whole jobs, and waiting for a lull](frugal.md)
 - [Keeping P4 when the caches are too small](refetch.md)
 - [Not evicting bound jobs' blocks](pins.md)
+- [Pricing steady cores, and two other causes of bad nights](steady-cores.md)
 - [Priorities among one user's tasks](priority.md)
 - [One vector for cores, memory and disk](resource-vector.md)
 
@@ -103,6 +104,10 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Figures up to release 0.4](figures-0.4.md)
 - [Checking what users and operators do while nodes fail](users-check.md)
 - [The test suite on two cores, and the faults that overlap found](test-suite.md)
+- [The heavy night: its scenarios, its model, and where its time goes](heavy-night.md)
+- [Why the heavy night's bounds hold](bounds.md)
+- [The model against real processes](model-check.md)
+- [The independent check of release 0.7](promises-0.7.md)
 
 ## The code
 

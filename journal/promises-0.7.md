@@ -72,6 +72,10 @@ Not fixed: three users with outputs of 0.4% of the stores each filled them to th
 **Slow links to all the stores.** In `restore` 7900 every store's link carried 0.2 to 2 Mbit/s behind a queue of 1.5 s. Pings were lost, each loss began the sending of the state again, and the restored
 group confirmed nothing for 60 s, saying why. I do not know whether it would ever have got through. The run now mends such links after 20 s and then demands service, which is less than it first demanded. On the same seed it was then sound, with 5 restores and 937 outputs.
 
+A second model then ran the first, stricter form again, since the easing hid a real fault. It failed in 4 runs of 4: once as the code was, and three times with pings allowed ten minutes on the connections that carry states.
+With that change the entries' connection was lost instead, or the connection of `restore` itself before it had the change too, so it was not kept. The fault stays open as bug 2391. Nothing was lost in those runs.
+A fix has to send a state in pieces that outlive a connection.
+
 ## Tests that were replaced
 
 All tests outside `internal/site` that this release removed were listed, and the changed fault tests read against their old form.
