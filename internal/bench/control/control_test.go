@@ -10,7 +10,7 @@ import (
 func TestSmallFleetRunsJobsInPieces(t *testing.T) {
 	r, err := Run(t.Context(), Options{
 		Dir: t.TempDir(), Program: []string{gridtest.Build(t)}, Seed: 1, Progress: t.Logf, Slices: 2, PieceSteps: 1,
-		Pilots: 60, Connections: 10, Queued: 100, Users: 5, Shapes: 3, Regions: 2, Relays: 1, Matchmakers: 1, Rate: 200, Duration: time.Second, Lease: time.Minute,
+		Pilots: 60, Connections: 10, Queued: 100, Users: 5, Shapes: 3, Regions: 2, Relays: 1, Matchmakers: 1, Rate: 200, Duration: 4 * time.Second, Lease: time.Minute,
 	})
 	if err != nil || r.CommitsPerS == 0 || r.EndsPerS <= r.CommitsPerS {
 		t.Errorf("%+v, %v", r, err)
