@@ -209,9 +209,9 @@ func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []
 	return local, over, err
 }
 
-// Control cancels, holds, releases, retries or removes a task or some of its jobs.
+// Control cancels, holds, releases, retries or removes a task or some of its jobs, or changes a task's priority.
 // For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
-// A file with no Name replaces the one that the end of its path names, and is refused if that is unclear.
+// A file with no Name replaces what was sent from its path, or else the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
 	if len(send) == 0 {

@@ -43,6 +43,7 @@ all stay within about two standard errors of what they were. It gains nothing wh
 | `small-caches` | 8 | 2.06 (2.23) | 2.00 (2.33) | -0.06 ± 0.06 |
 | The same at a quarter of the size | 48 | 1.98 (2.38) | 2.00 (2.24) | +0.011 ± 0.023 |
 
+Seed 9525 of `skims` is slow and not stuck. At the model's limit, ten times the bound, no slot computes or stalls, and its last 21 jobs still commit one by one. That points to their uploads.
 Large tasks' median turnaround rose by 0.03 ± 0.01 in `heavy-night` (from 2.49), and by 0.03 ± 0.02 in `skims`. Among some 80 such comparisons that may be chance.
 
 ## Due jobs stayed with the first region that was heard from
