@@ -107,6 +107,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [The heavy night: its scenarios, its model, and where its time goes](heavy-night.md)
 - [Why the heavy night's bounds hold](bounds.md)
 - [The model against real processes](model-check.md)
+- [A real peer runs the night](peer-night.md)
 - [The independent check of release 0.7](promises-0.7.md)
 
 ## The code

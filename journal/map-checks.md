@@ -112,3 +112,6 @@ numba 0.68 over awkward 2.9's arrays fails with an LLVM error at home and on 0.6
 | 1336, a set's order | Still wrong. A job could be given the caller's secret for hashes only by intercepting the interpreter's first `getrandom`, and every task's key would then change with the session. Refusing each reordered list of texts would refuse `list(set(columns))`. At home, too, that answer changes with the session. |
 
 `chunk`, `sample=` and second inputs have one place to go: jobs and witnesses both call the function through `parcel.Work.call`, and a `Witness` can carry what else it is given.
+
+After that trial's fixes the 313 cases ran again on a grid, in the first two shapes. 261 and 262 were right, 51 and 50 were refused, and none was silently wrong or lost.
+The last one draws unseeded numbers, and came with the warning that it is unchecked.
