@@ -109,12 +109,16 @@ func TestNoCopyIsDroppedBesideABadOne(t *testing.T) {
 	files := parceltest.Files{"result": parceltest.Noise(object, 2*scrubBurst)} // more than the scrub will ever get through
 	stored, err := g.put(object, files.Parcel(t))
 	check(t, err)
-	keepers := g.holders(stored)
+	keepers, _ := g.meantFor(stored) // the third may rightly drop its own copy, bad or not
+	away := g.holders(stored)[0]
+	away.stop()
+	g.awaitCopies(2, []*api.Stored{stored})
+	g.start(away)
+	g.awaitCopies(3, []*api.Stored{stored})
 	keepers[0].stop()
-	g.awaitSites(2, []*api.Stored{stored})
 	parceltest.Flip(t, keepers[0].Dir, files["result"])
 	g.deciding(func(store string) error {
-		if len(g.holders(stored)) < 3 { // a repair makes a good third if a busy machine has a store look away
+		if len(g.holders(stored)) < 3 && t.Context().Err() == nil { // a repair makes a good third if a busy machine has a store look away
 			t.Errorf("%s asks to drop one of two good copies", store)
 		}
 		return nil
