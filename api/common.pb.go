@@ -1240,6 +1240,59 @@ func (x *History) GetAddress() string {
 	return ""
 }
 
+// Selection is the columns of a tree that some jobs read. Its ID names it.
+type Selection struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tree          string                 `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`       // empty is every tree
+	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"` // names or patterns, sorted, each once
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_api_common_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Selection) GetTree() string {
+	if x != nil {
+		return x.Tree
+	}
+	return ""
+}
+
+func (x *Selection) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
 var File_api_common_proto protoreflect.FileDescriptor
 
 const file_api_common_proto_rawDesc = "" +
@@ -1371,7 +1424,10 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06newest\x18\x01 \x01(\v2\r.tess.v1.MarkR\x06newest\x12\x1f\n" +
 	"\vleft_groups\x18\x02 \x03(\x06R\n" +
 	"leftGroups\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress*\xd7\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"9\n" +
+	"\tSelection\x12\x12\n" +
+	"\x04tree\x18\x01 \x01(\tR\x04tree\x12\x18\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns*\xd7\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1405,7 +1461,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_common_proto_goTypes = []any{
 	(Role)(0),          // 0: tess.v1.Role
 	(Claims_Holder)(0), // 1: tess.v1.Claims.Holder
@@ -1421,16 +1477,17 @@ var file_api_common_proto_goTypes = []any{
 	(*Claims)(nil),     // 11: tess.v1.Claims
 	(*Mark)(nil),       // 12: tess.v1.Mark
 	(*History)(nil),    // 13: tess.v1.History
-	nil,                // 14: tess.v1.File.StampsEntry
-	nil,                // 15: tess.v1.Program.EnvEntry
+	(*Selection)(nil),  // 14: tess.v1.Selection
+	nil,                // 15: tess.v1.File.StampsEntry
+	nil,                // 16: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	14, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	15, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
 	5,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
 	6,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
 	8,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	15, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	16, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 6: tess.v1.Claims.role:type_name -> tess.v1.Role
 	1,  // 7: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
 	12, // 8: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
@@ -1455,7 +1512,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -257,8 +257,12 @@ type TellRequest struct {
 	// Those of files that the cache asks leave to evict from. Their parts are what it would then hold.
 	Evicting []uint64 `protobuf:"varint,10,rep,packed,name=evicting,proto3" json:"evicting,omitempty"`
 	// All the files on order here whose archive has not begun to send them, or has stopped, as when they are on tape. They take none of the link.
-	Delayed       []uint64       `protobuf:"varint,11,rep,packed,name=delayed,proto3" json:"delayed,omitempty"`
-	Failing       []*Unavailable `protobuf:"bytes,12,rep,name=failing,proto3" json:"failing,omitempty"` // the first few files on order whose last fetch failed, and will be tried again
+	Delayed []uint64       `protobuf:"varint,11,rep,packed,name=delayed,proto3" json:"delayed,omitempty"`
+	Failing []*Unavailable `protobuf:"bytes,12,rep,name=failing,proto3" json:"failing,omitempty"` // the first few files on order whose last fetch failed, and will be tried again
+	// Those of files that are held by column, or are on order that way. An entry in files replaces all that was said of
+	// the file, so one with no entry here has no selections. For one of evicting, this too is what would then be held.
+	Sparse        []*Sparse   `protobuf:"bytes,13,rep,name=sparse,proto3" json:"sparse,omitempty"`
+	Measured      []*Measured `protobuf:"bytes,14,rep,name=measured,proto3" json:"measured,omitempty"` // of the selections whose ranges were worked out since the last request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,19 +381,158 @@ func (x *TellRequest) GetFailing() []*Unavailable {
 	return nil
 }
 
+func (x *TellRequest) GetSparse() []*Sparse {
+	if x != nil {
+		return x.Sparse
+	}
+	return nil
+}
+
+func (x *TellRequest) GetMeasured() []*Measured {
+	if x != nil {
+		return x.Measured
+	}
+	return nil
+}
+
+// Sparse is what a cache has of a file beyond its whole 64ths.
+type Sparse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	// The selections that were ordered, and of which every block in the file is held: at most MaxSelections, the latest.
+	// Evicting any of the file's blocks ends them all, and needs leave as evicting a 64th does.
+	Selections    []uint64 `protobuf:"fixed64,2,rep,packed,name=selections,proto3" json:"selections,omitempty"`
+	Bytes         int64    `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"` // of all the file's blocks that are held. It is told as it grows, which shows that an order moves.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sparse) Reset() {
+	*x = Sparse{}
+	mi := &file_api_warmth_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sparse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sparse) ProtoMessage() {}
+
+func (x *Sparse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sparse.ProtoReflect.Descriptor instead.
+func (*Sparse) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Sparse) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Sparse) GetSelections() []uint64 {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *Sparse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Measured says how large a selection is, whether or not its blocks were held already.
+type Measured struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Selection     uint64                 `protobuf:"fixed64,1,opt,name=selection,proto3" json:"selection,omitempty"`
+	Bytes         int64                  `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"` // of its blocks in some files
+	Of            int64                  `protobuf:"varint,3,opt,name=of,proto3" json:"of,omitempty"`       // the size of those files
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Measured) Reset() {
+	*x = Measured{}
+	mi := &file_api_warmth_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Measured) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Measured) ProtoMessage() {}
+
+func (x *Measured) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Measured.ProtoReflect.Descriptor instead.
+func (*Measured) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Measured) GetSelection() uint64 {
+	if x != nil {
+		return x.Selection
+	}
+	return 0
+}
+
+func (x *Measured) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Measured) GetOf() int64 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 type Staged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Parts         uint64                 `protobuf:"fixed64,3,opt,name=parts,proto3" json:"parts,omitempty"`
 	AgeS          float64                `protobuf:"fixed64,4,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"` // for an order by column, what came; parts is then 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Staged) Reset() {
 	*x = Staged{}
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +544,7 @@ func (x *Staged) String() string {
 func (*Staged) ProtoMessage() {}
 
 func (x *Staged) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +557,7 @@ func (x *Staged) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Staged.ProtoReflect.Descriptor instead.
 func (*Staged) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{4}
+	return file_api_warmth_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Staged) GetFile() uint64 {
@@ -445,6 +588,13 @@ func (x *Staged) GetAgeS() float64 {
 	return 0
 }
 
+func (x *Staged) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // CacheStats counts from the cache's first start.
 type CacheStats struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -466,7 +616,7 @@ type CacheStats struct {
 
 func (x *CacheStats) Reset() {
 	*x = CacheStats{}
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +628,7 @@ func (x *CacheStats) String() string {
 func (*CacheStats) ProtoMessage() {}
 
 func (x *CacheStats) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +641,7 @@ func (x *CacheStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheStats.ProtoReflect.Descriptor instead.
 func (*CacheStats) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{5}
+	return file_api_warmth_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CacheStats) GetCapacityBytes() int64 {
@@ -589,7 +739,7 @@ type Unavailable struct {
 
 func (x *Unavailable) Reset() {
 	*x = Unavailable{}
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +751,7 @@ func (x *Unavailable) String() string {
 func (*Unavailable) ProtoMessage() {}
 
 func (x *Unavailable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +764,7 @@ func (x *Unavailable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unavailable.ProtoReflect.Descriptor instead.
 func (*Unavailable) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{6}
+	return file_api_warmth_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Unavailable) GetFile() uint64 {
@@ -643,7 +793,7 @@ type TellResponse struct {
 
 func (x *TellResponse) Reset() {
 	*x = TellResponse{}
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -655,7 +805,7 @@ func (x *TellResponse) String() string {
 func (*TellResponse) ProtoMessage() {}
 
 func (x *TellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -668,7 +818,7 @@ func (x *TellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellResponse.ProtoReflect.Descriptor instead.
 func (*TellResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{7}
+	return file_api_warmth_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TellResponse) GetNeedSnapshot() bool {
@@ -704,7 +854,7 @@ type OrdersRequest struct {
 
 func (x *OrdersRequest) Reset() {
 	*x = OrdersRequest{}
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +866,7 @@ func (x *OrdersRequest) String() string {
 func (*OrdersRequest) ProtoMessage() {}
 
 func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[8]
+	mi := &file_api_warmth_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +879,7 @@ func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersRequest.ProtoReflect.Descriptor instead.
 func (*OrdersRequest) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{8}
+	return file_api_warmth_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OrdersRequest) GetIncarnation() uint64 {
@@ -761,20 +911,23 @@ func (x *OrdersRequest) GetHoldS() float64 {
 }
 
 type OrdersResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,json=reign,proto3" json:"generation,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
-	Reset_        bool                   `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"` // drop earlier orders and ranks first
-	Stage         []*Stage               `protobuf:"bytes,4,rep,name=stage,proto3" json:"stage,omitempty"`  // appended to the staging queue
-	Unstage       []uint64               `protobuf:"varint,5,rep,packed,name=unstage,proto3" json:"unstage,omitempty"`
-	Ranks         []*Ranked              `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Generation uint64                 `protobuf:"varint,1,opt,name=generation,json=reign,proto3" json:"generation,omitempty"`
+	Seq        uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	Reset_     bool                   `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"` // drop earlier orders and ranks first
+	Stage      []*Stage               `protobuf:"bytes,4,rep,name=stage,proto3" json:"stage,omitempty"`  // appended to the staging queue
+	Unstage    []uint64               `protobuf:"varint,5,rep,packed,name=unstage,proto3" json:"unstage,omitempty"`
+	Ranks      []*Ranked              `protobuf:"bytes,6,rep,name=ranks,proto3" json:"ranks,omitempty"`
+	// Those that stage uses, and that no response has defined since the last with reset or forget_selections.
+	Selections       []*Selection `protobuf:"bytes,7,rep,name=selections,proto3" json:"selections,omitempty"`
+	ForgetSelections bool         `protobuf:"varint,8,opt,name=forget_selections,json=forgetSelections,proto3" json:"forget_selections,omitempty"` // later orders use no earlier definition. Those that are queued keep theirs.
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OrdersResponse) Reset() {
 	*x = OrdersResponse{}
-	mi := &file_api_warmth_proto_msgTypes[9]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +939,7 @@ func (x *OrdersResponse) String() string {
 func (*OrdersResponse) ProtoMessage() {}
 
 func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[9]
+	mi := &file_api_warmth_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +952,7 @@ func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersResponse.ProtoReflect.Descriptor instead.
 func (*OrdersResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{9}
+	return file_api_warmth_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OrdersResponse) GetGeneration() uint64 {
@@ -844,20 +997,37 @@ func (x *OrdersResponse) GetRanks() []*Ranked {
 	return nil
 }
 
+func (x *OrdersResponse) GetSelections() []*Selection {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
+func (x *OrdersResponse) GetForgetSelections() bool {
+	if x != nil {
+		return x.ForgetSelections
+	}
+	return false
+}
+
 type Stage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Parts uint64                 `protobuf:"fixed64,2,opt,name=parts,proto3" json:"parts,omitempty"`
 	// A region whose caches are believed to hold the parts. They are asked first, and whatever
 	// they do not send promptly comes from an origin. Empty means the origins.
-	FromRegion    string `protobuf:"bytes,3,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	FromRegion string `protobuf:"bytes,3,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
+	// If there are any, only their blocks are fetched, from the whole file, and the order is filled once Sparse lists them all.
+	// A cache that cannot tell which blocks those are fetches parts instead, which then has all that it lacks.
+	Selections    []uint64 `protobuf:"fixed64,4,rep,packed,name=selections,proto3" json:"selections,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_warmth_proto_msgTypes[10]
+	mi := &file_api_warmth_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1039,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[10]
+	mi := &file_api_warmth_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1052,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{10}
+	return file_api_warmth_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Stage) GetFile() *File {
@@ -906,6 +1076,13 @@ func (x *Stage) GetFromRegion() string {
 	return ""
 }
 
+func (x *Stage) GetSelections() []uint64 {
+	if x != nil {
+		return x.Selections
+	}
+	return nil
+}
+
 type Ranked struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -916,7 +1093,7 @@ type Ranked struct {
 
 func (x *Ranked) Reset() {
 	*x = Ranked{}
-	mi := &file_api_warmth_proto_msgTypes[11]
+	mi := &file_api_warmth_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1105,7 @@ func (x *Ranked) String() string {
 func (*Ranked) ProtoMessage() {}
 
 func (x *Ranked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[11]
+	mi := &file_api_warmth_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1118,7 @@ func (x *Ranked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ranked.ProtoReflect.Descriptor instead.
 func (*Ranked) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{11}
+	return file_api_warmth_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ranked) GetFile() uint64 {
@@ -973,7 +1150,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x1f\n" +
 	"\vrelay_token\x18\x02 \x01(\tR\n" +
 	"relayToken\x12\x18\n" +
-	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\x8f\x03\n" +
+	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\xe7\x03\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -987,12 +1164,25 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\bevicting\x18\n" +
 	" \x03(\x04R\bevicting\x12\x18\n" +
 	"\adelayed\x18\v \x03(\x04R\adelayed\x12.\n" +
-	"\afailing\x18\f \x03(\v2\x14.tess.v1.UnavailableR\afailing\"[\n" +
+	"\afailing\x18\f \x03(\v2\x14.tess.v1.UnavailableR\afailing\x12'\n" +
+	"\x06sparse\x18\r \x03(\v2\x0f.tess.v1.SparseR\x06sparse\x12-\n" +
+	"\bmeasured\x18\x0e \x03(\v2\x11.tess.v1.MeasuredR\bmeasured\"R\n" +
+	"\x06Sparse\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
+	"\n" +
+	"selections\x18\x02 \x03(\x06R\n" +
+	"selections\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"N\n" +
+	"\bMeasured\x12\x1c\n" +
+	"\tselection\x18\x01 \x01(\x06R\tselection\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x03R\x05bytes\x12\x0e\n" +
+	"\x02of\x18\x03 \x01(\x03R\x02of\"q\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
-	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\xb6\x03\n" +
+	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xb6\x03\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1027,7 +1217,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\x05reign\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x15\n" +
-	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\xba\x01\n" +
+	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\x9b\x02\n" +
 	"\x0eOrdersResponse\x12\x19\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\x05reign\x12\x10\n" +
@@ -1035,12 +1225,19 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05reset\x18\x03 \x01(\bR\x05reset\x12$\n" +
 	"\x05stage\x18\x04 \x03(\v2\x0e.tess.v1.StageR\x05stage\x12\x18\n" +
 	"\aunstage\x18\x05 \x03(\x04R\aunstage\x12%\n" +
-	"\x05ranks\x18\x06 \x03(\v2\x0f.tess.v1.RankedR\x05ranks\"a\n" +
+	"\x05ranks\x18\x06 \x03(\v2\x0f.tess.v1.RankedR\x05ranks\x122\n" +
+	"\n" +
+	"selections\x18\a \x03(\v2\x12.tess.v1.SelectionR\n" +
+	"selections\x12+\n" +
+	"\x11forget_selections\x18\b \x01(\bR\x10forgetSelections\"\x81\x01\n" +
 	"\x05Stage\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\x06R\x05parts\x12\x1f\n" +
 	"\vfrom_region\x18\x03 \x01(\tR\n" +
-	"fromRegion\"?\n" +
+	"fromRegion\x12\x1e\n" +
+	"\n" +
+	"selections\x18\x04 \x03(\x06R\n" +
+	"selections\"?\n" +
 	"\x06Ranked\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12!\n" +
 	"\x04rank\x18\x02 \x01(\x0e2\r.tess.v1.RankR\x04rank*\x97\x01\n" +
@@ -1071,43 +1268,49 @@ func file_api_warmth_proto_rawDescGZIP() []byte {
 }
 
 var file_api_warmth_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_warmth_proto_goTypes = []any{
 	(Rank)(0),              // 0: tess.v1.Rank
 	(*HandedRequest)(nil),  // 1: tess.v1.HandedRequest
 	(*HandedResponse)(nil), // 2: tess.v1.HandedResponse
 	(*SavedPins)(nil),      // 3: tess.v1.SavedPins
 	(*TellRequest)(nil),    // 4: tess.v1.TellRequest
-	(*Staged)(nil),         // 5: tess.v1.Staged
-	(*CacheStats)(nil),     // 6: tess.v1.CacheStats
-	(*Unavailable)(nil),    // 7: tess.v1.Unavailable
-	(*TellResponse)(nil),   // 8: tess.v1.TellResponse
-	(*OrdersRequest)(nil),  // 9: tess.v1.OrdersRequest
-	(*OrdersResponse)(nil), // 10: tess.v1.OrdersResponse
-	(*Stage)(nil),          // 11: tess.v1.Stage
-	(*Ranked)(nil),         // 12: tess.v1.Ranked
-	(*File)(nil),           // 13: tess.v1.File
+	(*Sparse)(nil),         // 5: tess.v1.Sparse
+	(*Measured)(nil),       // 6: tess.v1.Measured
+	(*Staged)(nil),         // 7: tess.v1.Staged
+	(*CacheStats)(nil),     // 8: tess.v1.CacheStats
+	(*Unavailable)(nil),    // 9: tess.v1.Unavailable
+	(*TellResponse)(nil),   // 10: tess.v1.TellResponse
+	(*OrdersRequest)(nil),  // 11: tess.v1.OrdersRequest
+	(*OrdersResponse)(nil), // 12: tess.v1.OrdersResponse
+	(*Stage)(nil),          // 13: tess.v1.Stage
+	(*Ranked)(nil),         // 14: tess.v1.Ranked
+	(*Selection)(nil),      // 15: tess.v1.Selection
+	(*File)(nil),           // 16: tess.v1.File
 }
 var file_api_warmth_proto_depIdxs = []int32{
-	6,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
-	7,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
-	5,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
-	7,  // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
-	11, // 4: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	12, // 5: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	13, // 6: tess.v1.Stage.file:type_name -> tess.v1.File
-	0,  // 7: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	4,  // 8: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	9,  // 9: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	1,  // 10: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
-	8,  // 11: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	10, // 12: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	2,  // 13: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
-	11, // [11:14] is the sub-list for method output_type
-	8,  // [8:11] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	8,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
+	9,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
+	7,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
+	9,  // 3: tess.v1.TellRequest.failing:type_name -> tess.v1.Unavailable
+	5,  // 4: tess.v1.TellRequest.sparse:type_name -> tess.v1.Sparse
+	6,  // 5: tess.v1.TellRequest.measured:type_name -> tess.v1.Measured
+	13, // 6: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	14, // 7: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	15, // 8: tess.v1.OrdersResponse.selections:type_name -> tess.v1.Selection
+	16, // 9: tess.v1.Stage.file:type_name -> tess.v1.File
+	0,  // 10: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
+	4,  // 11: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	11, // 12: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	1,  // 13: tess.v1.Handouts.Handed:input_type -> tess.v1.HandedRequest
+	10, // 14: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	12, // 15: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	2,  // 16: tess.v1.Handouts.Handed:output_type -> tess.v1.HandedResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_warmth_proto_init() }
@@ -1122,7 +1325,7 @@ func file_api_warmth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_warmth_proto_rawDesc), len(file_api_warmth_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
