@@ -33,7 +33,7 @@ after each run, so that a job fails at its second range, and before outputs are 
 
 ## Cost
 
-`go test -bench LookingForCopies ./internal/site/entries`, one run on a busy 32-core AMD EPYC VM: 0.3 ms for a ROOT output with no suspect, and 2.7 ms with one. Starting the helper, if it has been idle for 3 s, comes on top.
+`go test -bench LookingForCopies ./internal/data/rootfile`, one run on a busy 32-core AMD EPYC VM: 0.3 ms for a ROOT output with no suspect, and 2.7 ms with one. Starting the helper, if it has been idle for 3 s, comes on top.
 Comparing the 947 branches of a public NanoAOD `Events` with itself took 0.34 s. Other outputs cost a read of four bytes. The binary grew by 1 MB.
 
 ## What it misses

@@ -207,7 +207,7 @@ const treeFiles = 4
 
 func writeTrees(g *gridtest.Grid, root, folder string) {
 	for i := range treeFiles {
-		g.Write(root, fmt.Sprint(folder, "/", i, ".root"), must(os.ReadFile("../site/entries/testdata/none.root")))
+		g.Write(root, fmt.Sprint(folder, "/", i, ".root"), must(os.ReadFile("../data/rootfile/testdata/none.root")))
 	}
 }
 

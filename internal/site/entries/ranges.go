@@ -1,12 +1,10 @@
+// Package entries cuts the entries of a tree into ranges that last about as long as wanted.
 package entries
 
 import (
 	"cmp"
 	"sort"
 )
-
-// maxEntries keeps a count times a number of steps within an int64.
-const maxEntries = 1 << 48
 
 // Division shares a file's entries among its steps. It depends on nothing that is measured, so every attempt
 // and every piece agrees on it, and runs that tile the steps tile the entries.

@@ -3,6 +3,8 @@ package entries
 import (
 	"cmp"
 	"time"
+
+	"example.org/tess/internal/data/rootfile"
 )
 
 // probeShare is the part of a file that is run when nothing is known: one that takes up to
@@ -72,5 +74,5 @@ func (s *Sizer) Want(interval time.Duration, entries int64) int64 {
 	if s.last.Took > interval && s.start == 0 && s.last == s.least {
 		want = min(want, float64(s.last.Entries/2)) // different enough to show the start
 	}
-	return int64(min(max(want, 1), maxEntries))
+	return int64(min(max(want, 1), rootfile.MaxEntries))
 }

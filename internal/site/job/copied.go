@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/site/entries"
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/saves"
@@ -20,12 +20,12 @@ import (
 func (a *Attempt) copiedTrees(ctx context.Context, step int, files []outputs.File) (*saves.Copied, error) {
 	i, _ := a.plan.Inputs(step)
 	in := a.b.GetInputs()[i]
-	original := entries.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
+	original := rootfile.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
 		return a.meter.Copy(ctx, w, in, offset, length)
 	}}
 	var all []string
 	for _, f := range files {
-		trees, err := a.runner.counter.Copies(ctx, original, entries.File{Size: f.Size, Fetch: f.Copy})
+		trees, err := a.runner.counter.Copies(ctx, original, rootfile.File{Size: f.Size, Fetch: f.Copy})
 		if err != nil {
 			return nil, err
 		}

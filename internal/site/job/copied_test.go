@@ -14,7 +14,7 @@ import (
 func skimming(m *machine, choose string) *api.Binding {
 	sent := map[string]string{}
 	for name, file := range map[string]string{"source": "source-tree", "copy": "copy-rntuple", "own": "own-sum-tree"} {
-		data, err := os.ReadFile("../entries/testdata/skims/" + file + ".root")
+		data, err := os.ReadFile("../../data/rootfile/testdata/skims/" + file + ".root")
 		must(m.t, err)
 		sent[name] = string(data)
 	}

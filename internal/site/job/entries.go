@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/entries"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/outputs"
@@ -42,7 +43,7 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 	d.Entries, err = a.runner.counter.Count(ctx, in.GetFile().GetSize(), tree, func(w io.Writer, offset, length int64) error {
 		return a.meter.Copy(ctx, w, in, offset, length)
 	})
-	if bad, ok := errors.AsType[entries.BadFileError](err); ok {
+	if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
 		return d, fault.Blame("cannot count the entries of %s (--entries): %v", tree, bad)
 	}
 	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {

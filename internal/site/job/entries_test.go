@@ -14,7 +14,7 @@ import (
 
 // ranged is a job over two files, each with 100 entries in Events, that lists the ranges that it is given.
 func ranged(m *machine, before string) *api.Binding {
-	data, err := os.ReadFile("../entries/testdata/zlib.root")
+	data, err := os.ReadFile("../../data/rootfile/testdata/zlib.root")
 	must(m.t, err)
 	b := shell(before+`
 echo ${1##*/} $2 $3 >out`, "{input}", "{first}", "{last}")

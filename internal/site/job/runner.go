@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/site/entries"
+	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
 	"example.org/tess/internal/site/job/local"
@@ -71,7 +71,7 @@ type Runner struct {
 	cfg       Config
 	streams   stream.Server
 	store     *local.Store
-	counter   entries.Counter
+	counter   rootfile.Reader
 	sizers    plan.Sizers
 	boxes     *workdir.Boxes
 	parking   stayup.Parking

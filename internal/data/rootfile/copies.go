@@ -1,4 +1,4 @@
-package entries
+package rootfile
 
 import (
 	"bytes"
@@ -66,18 +66,18 @@ func eachTree(dir riofs.Directory, prefix string, visit func(path string, key *r
 	}
 }
 
-// A File is one that a Counter's helper is to read.
+// A File is one that a Reader's helper is to read.
 type File struct {
 	Size  int64
 	Fetch Fetch
 }
 
 // Copies returns the paths of the trees of original of which output holds a whole copy. A file that is not ROOT's holds none.
-func (c *Counter) Copies(ctx context.Context, original, output File) (paths []string, err error) {
+func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []string, err error) {
 	list := func(f File, wanted []tree) []tree {
 		var r reply
 		if err == nil {
-			r, err = c.ask(ctx, question{Size: f.Size, List: true, Like: wanted}, f.Fetch)
+			r, err = rd.ask(ctx, question{Size: f.Size, List: true, Like: wanted}, f.Fetch)
 		}
 		if _, bad := errors.AsType[BadFileError](err); bad {
 			err = nil

@@ -1,6 +1,6 @@
-// Package entries counts the entries of a tree in a ROOT file, cuts them into ranges that last about as long as wanted,
-// and finds the trees that a range has copied whole.
-package entries
+// Package rootfile reads what tess must know of ROOT files: how many entries a tree has, which trees an output has
+// copied whole, and where each column lies.
+package rootfile
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	helperName   = "tess-entries"
+	helperName   = "tess-rootfile"
 	helperMemory = 2 << 30
 	helperIdle   = 3 * time.Second
 	maxRead      = 256 << 20
@@ -35,9 +35,9 @@ func (e BadFileError) Error() string { return string(e) }
 // Fetch copies some of a file's bytes.
 type Fetch func(w io.Writer, offset, length int64) error
 
-// A Counter counts in helper processes, so that no file can bring down the pilot or leave it larger.
+// A Reader reads in helper processes, so that no file can bring down its caller or leave it larger.
 // Helpers end when they have had nothing to do for a moment. The zero value is ready, and safe for concurrent use.
-type Counter struct {
+type Reader struct {
 	mu   sync.Mutex
 	idle []*helper
 }
@@ -67,15 +67,15 @@ type helper struct {
 }
 
 // Count returns the number of entries in the named tree. An error is a BadFileError, or fetch's own, or the machine's.
-func (c *Counter) Count(ctx context.Context, size int64, tree string, fetch Fetch) (int64, error) {
-	r, err := c.ask(ctx, question{Size: size, Tree: tree}, fetch)
+func (rd *Reader) Count(ctx context.Context, size int64, tree string, fetch Fetch) (int64, error) {
+	r, err := rd.ask(ctx, question{Size: size, Tree: tree}, fetch)
 	return r.Entries, err
 }
 
-func (c *Counter) ask(ctx context.Context, q question, fetch Fetch) (none reply, _ error) {
-	h, err := c.take()
+func (rd *Reader) ask(ctx context.Context, q question, fetch Fetch) (none reply, _ error) {
+	h, err := rd.take()
 	if err != nil {
-		return none, fmt.Errorf("start counting entries: %w", err)
+		return none, fmt.Errorf("start reading a ROOT file: %w", err)
 	}
 	leave := context.AfterFunc(ctx, func() { _ = h.cmd.Process.Kill() })
 	answer, err := h.ask(q, fetch)
@@ -87,19 +87,19 @@ func (c *Counter) ask(ctx context.Context, q question, fetch Fetch) (none reply,
 		}
 		return none, errors.Join(context.Cause(ctx), err)
 	}
-	c.keep(h)
+	rd.keep(h)
 	if answer.Problem != "" {
 		return none, BadFileError(answer.Problem)
 	}
 	return answer, nil
 }
 
-func (c *Counter) take() (*helper, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if last := len(c.idle) - 1; last >= 0 {
-		h := c.idle[last]
-		c.idle = c.idle[:last]
+func (rd *Reader) take() (*helper, error) {
+	rd.mu.Lock()
+	defer rd.mu.Unlock()
+	if last := len(rd.idle) - 1; last >= 0 {
+		h := rd.idle[last]
+		rd.idle = rd.idle[:last]
 		h.expiry.Stop()
 		return h, nil
 	}
@@ -114,15 +114,15 @@ func (c *Counter) take() (*helper, error) {
 	return h, h.cmd.Start()
 }
 
-func (c *Counter) keep(h *helper) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.idle = append(c.idle, h)
+func (rd *Reader) keep(h *helper) {
+	rd.mu.Lock()
+	defer rd.mu.Unlock()
+	rd.idle = append(rd.idle, h)
 	h.expiry = time.AfterFunc(helperIdle, func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		if i := slices.Index(c.idle, h); i >= 0 {
-			c.idle = slices.Delete(c.idle, i, i+1)
+		rd.mu.Lock()
+		defer rd.mu.Unlock()
+		if i := slices.Index(rd.idle, h); i >= 0 {
+			rd.idle = slices.Delete(rd.idle, i, i+1)
 			go h.end()
 		}
 	})
@@ -132,10 +132,10 @@ func (h *helper) ask(q question, fetch Fetch) (reply, error) {
 	for next := any(q); ; {
 		var r reply
 		if err := h.in.Encode(next); err != nil {
-			return r, fmt.Errorf("count entries: %w", err)
+			return r, fmt.Errorf("read a ROOT file: %w", err)
 		}
 		if err := h.out.Decode(&r); err != nil {
-			return r, fmt.Errorf("count entries: %w", err)
+			return r, fmt.Errorf("read a ROOT file: %w", err)
 		}
 		if r.Length == 0 {
 			return r, nil
@@ -153,7 +153,7 @@ func (h *helper) end() {
 	_ = h.cmd.Wait()
 }
 
-// A copy of the binary started as a helper never reaches main. It ends when the pilot does.
+// A copy of the binary started as a helper never reaches main. It ends when its caller does.
 func init() { //nolint:gochecknoinits // see above
 	if len(os.Args) != 1 || os.Args[0] != helperName {
 		return
@@ -176,8 +176,8 @@ func init() { //nolint:gochecknoinits // see above
 	}
 }
 
-func exitIf(pilotGone error) {
-	if pilotGone != nil {
+func exitIf(callerGone error) {
+	if callerGone != nil {
 		os.Exit(0)
 	}
 }

@@ -1,4 +1,4 @@
-package entries
+package rootfile
 
 import (
 	"errors"
@@ -18,7 +18,7 @@ func fileOf(data []byte) File {
 }
 
 func TestACopyOfATreeIsToldFromARangesOwn(t *testing.T) {
-	var c Counter
+	var c Reader
 	names, _ := filepath.Glob("testdata/skims/[co]*.root")
 	if len(names) < 20 {
 		t.Fatalf("the skims are %q", names)
@@ -38,14 +38,14 @@ func TestACopyOfATreeIsToldFromARangesOwn(t *testing.T) {
 }
 
 func TestAFileIsACopyOfAllItsTreesThatHaveEntries(t *testing.T) {
-	got, err := new(Counter).Copies(t.Context(), fileOf(read(t, "testdata/zlib.root")), fileOf(read(t, "testdata/lzma.root")))
+	got, err := new(Reader).Copies(t.Context(), fileOf(read(t, "testdata/zlib.root")), fileOf(read(t, "testdata/lzma.root")))
 	if want := []string{"Columns", "Events", "Tuple", "deep/Runs"}; err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q, %v", got, err)
 	}
 }
 
 func TestADamagedOutputIsNoErrorButAFailedReadIs(t *testing.T) {
-	var c Counter
+	var c Reader
 	source, skim := fileOf(read(t, "testdata/skims/source-tree.root")), read(t, "testdata/skims/copy-snapshot-rntuple.root")
 	rng := rand.New(rand.NewPCG(1, 1))
 	for range 200 {
@@ -65,7 +65,7 @@ func TestADamagedOutputIsNoErrorButAFailedReadIs(t *testing.T) {
 
 // BenchmarkLookingForCopies gives what a range pays for each ROOT file that it returns.
 func BenchmarkLookingForCopies(b *testing.B) {
-	var c Counter
+	var c Reader
 	source := fileOf(read(b, "testdata/skims/source-tree.root"))
 	for _, name := range []string{"own-name-tree", "copy-tree"} {
 		skim := fileOf(read(b, "testdata/skims/"+name+".root"))

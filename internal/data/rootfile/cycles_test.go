@@ -1,4 +1,4 @@
-package entries
+package rootfile
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 )
 
 func TestCyclesAreCountedAsReadersOpenThem(t *testing.T) {
-	var c Counter
+	var c Reader
 	// The file's list of keys has Events;2, of 100 entries, and then Events;1, of 10.
 	renumbered := func(first, second int16) []byte {
 		data := read(t, "testdata/none.root")

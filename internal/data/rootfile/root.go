@@ -1,4 +1,4 @@
-package entries
+package rootfile
 
 import (
 	"encoding/binary"
@@ -17,8 +17,11 @@ import (
 // magic starts every ROOT file.
 const magic = "root"
 
+// MaxEntries keeps a count times a number of steps within an int64.
+const MaxEntries = 1 << 48
+
 // count reads how many entries the named TTree or RNTuple has. A malformed file can make groot panic or
-// ask for any amount of memory, so only a Counter's helper process calls it.
+// ask for any amount of memory, so only a Reader's helper process calls it.
 func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
 	defer recoverAs(&err)
 	file, err := open(r, size)
@@ -65,7 +68,7 @@ func countKey(file *riofs.File, key *riofs.Key, tree string) (n int64, err error
 	default:
 		n, err = countTTree(key.ClassName(), data)
 	}
-	if err == nil && (n < 0 || n > maxEntries) {
+	if err == nil && (n < 0 || n > MaxEntries) {
 		err = fmt.Errorf("it claims %d entries", n)
 	}
 	if err != nil {
