@@ -145,7 +145,7 @@ A user's, robot's or admin's token goes into client.yaml. A server's goes to its
 --join of its pilots and factory. A server that joins with a new token replaces any earlier one of its name.
 A robot's name is closed to people from then on, whether they log in or are issued a token.`
 	f := cmd.Flags()
-	f.StringVar(&req.Region, "region", "", "a relay's or cache's region")
+	f.StringVar(&req.Region, "region", "", "the region of a relay, a cache, or a store that is not central")
 	f.StringVar(&req.Site, "site", "", "where a store stands; copies go to stores at different sites")
 	f.StringVar(&req.OnlyUser, "only-user", "", "limit a site's token to this `USER`'s jobs, for machines that cannot isolate jobs")
 	f.StringArrayVar(&req.Groups, "group", nil, "a user's group; may repeat, and the first one's weight counts")

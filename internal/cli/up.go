@@ -22,6 +22,7 @@ func bindShape(f *pflag.FlagSet, s *localgrid.Shape) {
 	f.IntVar(&s.Regions, "regions", s.Regions, fmt.Sprintf("regions, at most %d", registry.MaxRegions))
 	f.IntVar(&s.Caches, "caches", s.Caches, "caches in each region")
 	f.Var(&s.CacheSize, "cache-size", "the size of each cache")
+	f.IntVar(&s.Stores, "stores", s.Stores, "stores in each region, beside the three central ones")
 	f.IntVar(&s.Pilots, "pilots", s.Pilots, "pilots in each region")
 	f.IntVar(&s.Slots, "slots", s.Slots, "cores that each pilot offers")
 	f.StringArrayVar(&s.Mounts, "mount", s.Mounts, "a `path` that jobs see, read-only; may repeat")
@@ -48,10 +49,10 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	switch {
 	case s.Regions < 1 || s.Regions > registry.MaxRegions:
 		return s, usagef("--regions must be from 1 to %d", registry.MaxRegions)
-	case s.Caches < 1 || s.Slots < 1 || s.Pilots < 0:
-		return s, usagef("--caches and --slots must be at least 1, and --pilots at least 0")
-	case s.Caches > maxLocalProcesses || s.Pilots > maxLocalProcesses || s.Regions*(s.Caches+s.Pilots) > maxLocalProcesses:
-		return s, usagef("a local grid has at most %d caches and pilots in all", maxLocalProcesses)
+	case s.Caches < 1 || s.Slots < 1 || s.Pilots < 0 || s.Stores < 0:
+		return s, usagef("--caches and --slots must be at least 1, and --pilots and --stores at least 0")
+	case max(s.Caches, s.Pilots, s.Stores) > maxLocalProcesses || s.Regions*(s.Caches+s.Pilots+s.Stores) > maxLocalProcesses:
+		return s, usagef("a local grid has at most %d caches, regional stores and pilots in all", maxLocalProcesses)
 	case s.Lease.Std() < registry.MinLease:
 		return s, usagef("--lease must be at least %s", registry.MinLease)
 	}

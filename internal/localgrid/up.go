@@ -42,6 +42,7 @@ type Shape struct {
 	Regions   int            `json:"regions"`
 	Caches    int            `json:"caches"` // per region
 	CacheSize units.Size     `json:"cache_size"`
+	Stores    int            `json:"stores"` // per region, beside the central ones
 	Pilots    int            `json:"pilots"` // per region
 	Slots     int            `json:"slots"`  // per pilot
 	Mounts    []string       `json:"mounts"`
@@ -78,20 +79,21 @@ func LoadShape(dir string) (Shape, error) {
 }
 
 // spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
+// Each store is at a site of its own.
 func (s Shape) spec(dir string) Spec {
 	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}}}
 	add := func(count int, format string, n Node) {
 		for i := range count {
 			n.Name = fmt.Sprintf(format, i)
 			if n.Role == "store" {
-				n.Site = fmt.Sprintf("central-%d", i)
+				n.Site += strconv.Itoa(i)
 			}
 			spec.Nodes = append(spec.Nodes, n)
 		}
 	}
 	add(3, "matchmaker-%d", Node{Role: "matchmaker"})
 	add(1, "origin-%d", Node{Role: "origin", Args: []string{"--archive", s.Archive}})
-	add(3, "store-%d", Node{Role: "store"})
+	add(3, "store-%d", Node{Role: "store", Site: "central-"})
 
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // cannot fail with a good pointer
@@ -116,6 +118,7 @@ func (s Shape) spec(dir string) Spec {
 		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: site, Region: region})
 		add(2, region+"-relay-%d", Node{Role: "relay", Region: region})
 		add(s.Caches, region+"-cache-%d", Node{Role: "cache", Region: region, Args: []string{"--size", s.CacheSize.String()}})
+		add(s.Stores, region+"-store-%d", Node{Role: "store", Region: region, Site: region + "-s"})
 		add(s.Pilots, region+"-pilot-%d", Node{Role: Pilot, Region: region, Site: site, Args: pilotArgs, OnlyUser: s.OnlyUser})
 		if s.Factory {
 			add(1, region+"-factory-%d", Node{Role: Factory, Region: region, Site: site, Settings: factory, OnlyUser: s.OnlyUser})
@@ -149,6 +152,9 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	}
 	spec := shape.spec(dir)
 	spec.leaveOutRemoved(dir)
+	if err := keepsStores(dir, before, spec); err != nil {
+		return nil, err
+	}
 	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
 	if err := Install(program, spec.Program[0]); err != nil {
 		return nil, err
@@ -169,6 +175,18 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 		return nil, errors.Join(err, g.Stop())
 	}
 	return g, nil
+}
+
+// keepsStores refuses a new shape that lacks a store of the grid, which may have the only copies of some outputs.
+func keepsStores(dir string, before Shape, after Spec) error {
+	old := before.spec(dir)
+	old.leaveOutRemoved(dir)
+	for _, n := range old.Nodes {
+		if n.Role == "store" && !n.Later && !slices.ContainsFunc(after.Nodes, func(kept Node) bool { return kept.Name == n.Name }) {
+			return fmt.Errorf("that would leave out %s, which may hold outputs: start the grid as it was, and retire it with `tess admin node drain %[1]s` and `tess admin node remove %[1]s`", n.Name)
+		}
+	}
+	return nil
 }
 
 // resolve makes the shape's paths absolute and checks that they exist.

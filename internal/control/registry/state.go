@@ -89,10 +89,22 @@ func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*ap
 	if req.LifetimeS > 0 {
 		claims.ExpiresMs = time.Now().Add(api.Duration(req.LifetimeS)).UnixMilli()
 	}
-	if err := s.checkClaims(claims); err != nil {
+	if err := cmp.Or(s.checkClaims(claims), s.checkStorePlace(claims)); err != nil {
 		return nil, err
 	}
 	return &api.IssueTokenResponse{Id: claims.Id, Token: s.Keyring().Sign(auth.Control, claims)}, nil
+}
+
+// checkStorePlace refuses a regional store that would be taken for nearer, or further from its partner, than it is.
+func (s *State) checkStorePlace(c *api.Claims) error {
+	switch site := s.Directory.Site(c.Site); {
+	case c.Role != api.Role_ROLE_STORE || c.Region == "":
+	case c.Site == "":
+		return errors.New("a store in a region needs a site too, since an output's copies must be at two")
+	case site != nil && site.Region != c.Region:
+		return fmt.Errorf("site %s is in region %s, not %s", c.Site, site.Region, c.Region)
+	}
+	return nil
 }
 
 func (s *State) checkClaims(c *api.Claims) error {

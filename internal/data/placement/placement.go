@@ -1,6 +1,8 @@
 // Package placement decides which stores hold an object's copies, and what room they leave.
 //
 // Clients, stores and the leader all ask it, so that uploads, repair, the dropping of surplus copies and the check agree. It does no I/O.
+//
+// A store stands in a region, or at the centre. Copies go to the nearest stores that are at two sites, and among equally near ones by the object's name.
 package placement
 
 import (
@@ -16,6 +18,8 @@ const (
 	Least = 2
 	// Most bounds Policy.Copies.
 	Most = 5
+	// Centre is the region of the stores that stand in none.
+	Centre = ""
 )
 
 // A Policy is what the operator has asked for.
@@ -28,31 +32,85 @@ func Of(d *api.Directory) Policy {
 	return Policy{Copies: max(int(d.GetLayout().GetSettings().GetCopies()), Least)}
 }
 
-// Order returns the stores in the order in which they are tried for an object, draining ones last.
-func Order(d *api.Directory, object string) []*api.Node {
-	stores := byHash(d.Servers(api.Role_ROLE_STORE, ""), object)
-	draining := slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return !n.GetDraining() })
-	return append(Staying(stores), draining...)
+// A Distance says how many regions' links lie between two places.
+type Distance int
+
+// The distances.
+const (
+	Near    Distance = iota
+	Central          // from a region to the centre
+	Foreign          // into another region, whose link is there for its own jobs
+)
+
+// To returns how far a store is from a region.
+func To(store *api.Node, from string) Distance {
+	switch store.GetRegion() {
+	case from:
+		return Near
+	case Centre:
+		return Central
+	}
+	return Foreign
 }
 
-func byHash(stores []*api.Node, object string) []*api.Node {
-	return content.Rendezvous(content.Key(object), stores, func(n *api.Node) (string, int64) { return n.GetName(), 1 })
+// rank orders stores for an object: by each flaw in turn, then by their distance from a region, then by the object's name.
+func rank(stores []*api.Node, from, object string, flaws ...func(*api.Node) bool) []*api.Node {
+	cost := func(n *api.Node) (cost int) {
+		for _, has := range flaws {
+			if cost *= 2; has(n) {
+				cost++
+			}
+		}
+		return cost*int(Foreign+1) + int(To(n, from))
+	}
+	ranked := content.Rendezvous(content.Key(object), stores, func(n *api.Node) (string, int64) { return n.GetName(), 1 })
+	slices.SortStableFunc(ranked, func(a, b *api.Node) int { return cost(a) - cost(b) })
+	return ranked
+}
+
+func all(d *api.Directory) []*api.Node { return d.Servers(api.Role_ROLE_STORE, "") }
+
+// Order returns the stores in the order in which an upload from a region tries them, draining ones last.
+func Order(d *api.Directory, from, object string) []*api.Node {
+	return rank(all(d), from, object, (*api.Node).GetDraining)
+}
+
+// Sources returns the stores in the order in which a reader in a region tries them. regions is as in api.Stored.
+func Sources(d *api.Directory, from string, regions []string, object string) []*api.Node {
+	return rank(all(d), from, object, func(n *api.Node) bool { return !Likely(n, regions) }, (*api.Node).GetDraining)
+}
+
+// Likely reports whether a store stands where an object was put. regions is as in api.Stored.
+func Likely(store *api.Node, regions []string) bool {
+	return slices.Contains(regions, store.GetRegion()) || len(regions) == 0 && store.GetRegion() == Centre
+}
+
+// Regions returns what api.Stored says of an object that the named stores hold.
+func Regions(d *api.Directory, holders ...string) (regions []string) {
+	for _, name := range holders {
+		if region := d.Node(name).GetRegion(); !slices.Contains(regions, region) {
+			regions = append(regions, region)
+		}
+	}
+	if slices.Equal(regions, []string{Centre}) {
+		return nil
+	}
+	return regions
 }
 
 // Partners returns the other stores for the copies of an object that one has: those at other sites first, draining ones last.
 func Partners(d *api.Directory, holder *api.Node, object string) []*api.Node {
-	others := slices.DeleteFunc(Order(d, object), func(n *api.Node) bool { return n.GetName() == holder.GetName() })
-	rank := func(n *api.Node) int {
-		switch {
-		case n.GetDraining():
-			return 2
-		case site(n) == site(holder):
-			return 1
-		}
-		return 0
+	others := slices.DeleteFunc(all(d), func(n *api.Node) bool { return n.GetName() == holder.GetName() })
+	return rank(others, holder.GetRegion(), object, (*api.Node).GetDraining, func(n *api.Node) bool { return site(n) == site(holder) })
+}
+
+// AtCentre returns the stores for what must outlive its region, or be in reach of all: the central ones, or all if they are too few.
+func AtCentre(d *api.Directory) []*api.Node {
+	central := slices.DeleteFunc(all(d), func(n *api.Node) bool { return n.GetRegion() != Centre })
+	if len(Staying(central)) < Least {
+		return all(d)
 	}
-	slices.SortStableFunc(others, func(a, b *api.Node) int { return rank(a) - rank(b) })
-	return others
+	return central
 }
 
 // Staying returns those that are not draining. Only their copies count.
@@ -87,7 +145,7 @@ func (p Policy) Keepers(holders []*api.Node, object string) []*api.Node {
 	if len(holders) <= p.Copies {
 		return holders
 	}
-	ranked := byHash(holders, object)
+	ranked := rank(holders, home(holders, object), object)
 	if i := slices.IndexFunc(ranked, func(n *api.Node) bool { return site(n) != site(ranked[0]) }); i > 1 {
 		elsewhere := ranked[i]
 		ranked = slices.Insert(slices.Delete(ranked, i, i+1), 1, elsewhere)
@@ -95,9 +153,23 @@ func (p Policy) Keepers(holders []*api.Node, object string) []*api.Node {
 	return ranked[:p.Copies]
 }
 
+// home returns the region that has the most of an object's holders. The centre stands in for a region's stores, and they
+// for it only as a last resort, so it is home only to what no region has.
+func home(holders []*api.Node, object string) string {
+	best, held := Centre, map[string]int{}
+	for _, n := range rank(holders, Centre, object) {
+		if region := n.GetRegion(); region != Centre {
+			if held[region]++; held[region] > held[best] {
+				best = region
+			}
+		}
+	}
+	return best
+}
+
 // Surplus reports whether a store's copy adds nothing to those of some other stores.
 func Surplus(d *api.Directory, name string, keepers []string) bool {
-	stores := Staying(d.Servers(api.Role_ROLE_STORE, ""))
+	stores := Staying(all(d))
 	store := d.Node(name)
 	others := slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return n.GetName() == name || !slices.Contains(keepers, n.GetName()) })
 	return Among(stores, store) && !Of(d).Adds(others, store)

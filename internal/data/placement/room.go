@@ -25,11 +25,16 @@ func (s Space) BelowReserve() int64 {
 // Roomy returns the stores that stay, and can take so many bytes and not be nearly full.
 func Roomy(stores []*api.NodeState, bytes int64) (roomy []*api.Node) {
 	for _, n := range stores {
-		if n.GetUp() && !n.GetNode().GetDraining() && !n.GetStatus().GetFull() && SpaceOf(n.GetStatus()).BelowReserve() >= bytes {
+		if n.GetNode().GetRole() == api.Role_ROLE_STORE && n.GetUp() && !n.GetNode().GetDraining() && !n.GetStatus().GetFull() && SpaceOf(n.GetStatus()).BelowReserve() >= bytes {
 			roomy = append(roomy, n.GetNode())
 		}
 	}
 	return roomy
+}
+
+// Keeps reports whether a region's outputs can commit without leaving it: stores at two of its sites are up, and have room.
+func Keeps(nodes []*api.NodeState, region string) bool {
+	return Apart(slices.DeleteFunc(Roomy(nodes, 0), func(n *api.Node) bool { return n.GetRegion() != region }))
 }
 
 // spaces returns those of the stores that are up and stay.

@@ -33,7 +33,7 @@ func (s *server) opener(id packs.ID, wrap func(io.Reader) io.Reader) opener {
 
 // self is this store as placement sees it.
 func (s *server) self() *api.Node {
-	return &api.Node{Name: s.Name, Site: s.Site, Draining: s.draining()}
+	return &api.Node{Name: s.Name, Region: s.Region, Site: s.Site, Draining: s.draining()}
 }
 
 func (s *server) partners(key string) []*api.Node {

@@ -160,7 +160,7 @@ func (s *server) count(ctx context.Context, v *view, ids []packs.ID) ([]holding,
 		}
 		uploading = append(uploading, answers[peer.GetName()].Uploading...)
 	}
-	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Site: s.Site}
+	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Region: s.Region, Site: s.Site}
 	for i := range found {
 		h := &found[i]
 		if h.uploading = slices.Contains(uploading, i); !v.draining {

@@ -35,7 +35,7 @@ func TestACopyThatIsLostBeforeItsUploadEndsIsMadeAgain(t *testing.T) {
 	defer release()
 	const object = "task/1/1/1/"
 	first, second := g.stores[0], g.stores[1]
-	if placement.Order(g.Directory(), object)[0].GetName() != first.Name {
+	if placement.Order(g.Directory(), placement.Centre, object)[0].GetName() != first.Name {
 		first, second = second, first
 	}
 	witness := g.putMany(2, 1)

@@ -179,7 +179,7 @@ func TestBadCopiesAreNeverReturnedAndAreReplaced(t *testing.T) {
 			g := newGrid(t, cfg, "s0", "s1", "s2")
 			all := g.putMany(1, 40)
 			for _, stored := range all {
-				first := placement.Order(g.Directory(), stored.Object)[0].Name
+				first := placement.Order(g.Directory(), placement.Centre, stored.Object)[0].Name
 				s := g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return s.Name == first })]
 				if !parceltest.Flip(t, s.Dir, output(stored.Object)["result"]) {
 					t.Fatal("found nothing to damage")
@@ -350,7 +350,7 @@ func TestAStoreDoesNotGetNearlyFullWhileOthersHaveRoom(t *testing.T) {
 	// All of these would go to the first store by choice, and together take 98% of it.
 	for job, stored := 0, 0; stored < 10; job++ {
 		object := fmt.Sprintf("task/1/%d/1/", job)
-		if placement.Order(g.Directory(), object)[0].Name == g.stores[0].Name {
+		if placement.Order(g.Directory(), placement.Centre, object)[0].Name == g.stores[0].Name {
 			_, err := g.put(object, parceltest.Files{"f": parceltest.Noise(object, 98_000)}.Parcel(t))
 			check(t, err)
 			stored++

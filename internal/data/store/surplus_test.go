@@ -55,7 +55,7 @@ func (g *grid) standingOf(s *testStore) *api.NodeStatus {
 // meantFor returns the two of three stores that are to keep an object, and the third. An upload may have used others,
 // since it passes over a store that a busy machine makes slow.
 func (g *grid) meantFor(stored *api.Stored) (keepers []*testStore, third *testStore) {
-	last := placement.Order(g.Directory(), stored.Object)[2].GetName()
+	last := placement.Order(g.Directory(), placement.Centre, stored.Object)[2].GetName()
 	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return s.Name == last })]
 	return slices.DeleteFunc(slices.Clone(g.stores), func(s *testStore) bool { return s == third }), third
 }

@@ -31,7 +31,7 @@ func TestASurveyMakesNoCopyOfWhatIsBeingUploaded(t *testing.T) {
 	defer release()
 	first, third := g.stores[0], g.stores[1]
 	var object string
-	for job := 0; object == "" || placement.Order(g.Directory(), object)[0].GetName() != first.Name; job++ {
+	for job := 0; object == "" || placement.Order(g.Directory(), placement.Centre, object)[0].GetName() != first.Name; job++ {
 		object = fmt.Sprintf("task/1/%d/1/", job)
 	}
 	slow.Store(new(first.Dir))

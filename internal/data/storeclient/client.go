@@ -58,6 +58,8 @@ type Client struct {
 	// GiveUpAfter is how long a call goes on after its first failure, or its last
 	// progress. With 0 it goes on until its context ends.
 	GiveUpAfter time.Duration
+	// Region is where the client runs, if not at the centre. Its stores are tried first.
+	Region string
 
 	calls     *liveness.Client
 	directory func() *api.Directory
@@ -87,7 +89,8 @@ func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.P
 func (c *Client) PutTelling(ctx context.Context, capability, object string, p *parcel.Parcel, tried func(broke bool)) (*api.Stored, error) {
 	stored, sent := &api.Stored{}, map[string]bool{}
 	u := &upload{calls: c.calls, parcel: p, query: Query(object, p.Hash), tried: tried}
-	err := c.try(ctx, object, func(t *try) error {
+	order := func(d *api.Directory) []*api.Node { return placement.Order(d, c.Region, object) }
+	err := c.try(ctx, order, func(t *try) error {
 		req := liveness.Request{Method: http.MethodPost, Address: t.address, Name: t.name, Path: ObjectPath + Query(object, p.Hash), Token: capability}
 		var answer []byte
 		var err error
@@ -121,12 +124,12 @@ type try struct {
 }
 
 // try calls do for each store in turn, round after round, until it succeeds or cannot.
-func (c *Client) try(ctx context.Context, object string, do func(*try) error) error {
+func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node, do func(*try) error) error {
 	var failing time.Time
 	for round := 0; ; round++ {
 		d := c.directory()
 		patience := liveness.Patience(d.Lease())
-		stores := c.calls.Prefer(placement.Order(d, object), patience)
+		stores := c.calls.Prefer(order(d), patience)
 		var failures []error
 		var refused, missing int
 		for _, s := range stores {

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -201,7 +202,10 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 	query := Query(stored.GetObject(), hash)
 	var m *parcel.Manifest
 	var furthest int64
-	err := c.try(ctx, stored.GetObject(), func(t *try) (err error) {
+	order := func(d *api.Directory) []*api.Node {
+		return placement.Sources(d, c.Region, stored.GetRegions(), stored.GetObject())
+	}
+	err := c.try(ctx, order, func(t *try) (err error) {
 		req := liveness.Request{Method: http.MethodGet, Address: t.address, Name: t.name, Path: ObjectPath + query, Token: capability}
 		stream := &stream{ahead: first}
 		stream.Open = func(offset int64) (io.ReadCloser, error) {

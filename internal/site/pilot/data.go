@@ -21,6 +21,7 @@ type dataClients struct {
 func newDataClients(dialer *dial.Dialer, region string, directory func() *api.Directory) dataClients {
 	toStores := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_STORE)}
 	caches, stores := cacheclient.New(dialer, region, directory), storeclient.New(toStores, directory)
+	stores.Region = region
 	return dataClients{
 		caches:      caches,
 		checkpoints: checkpoint.NewClient(caches.HTTP(), stores.HTTP(), region, directory),
