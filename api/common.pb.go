@@ -369,7 +369,8 @@ type File struct {
 	OtherNames []string `protobuf:"bytes,10,rep,name=other_names,json=otherNames,proto3" json:"other_names,omitempty"` // only in listings, if pinned
 	// Set if there is no hash and the entry is older than the last restore, which it names. The history that was lost may have
 	// read other bytes under this id, so only what was read with the same number stands for the file. It is not stored.
-	Restore       uint32 `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore       uint32   `protobuf:"varint,11,opt,name=restore,proto3" json:"restore,omitempty"`
+	Regions       []string `protobuf:"bytes,30,rep,name=regions,proto3" json:"regions,omitempty"` // with object: its Stored.regions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +480,13 @@ func (x *File) GetRestore() uint32 {
 		return x.Restore
 	}
 	return 0
+}
+
+func (x *File) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
 }
 
 // Input is a file together with the right to read it through the caches.
@@ -673,12 +681,15 @@ func (x *Member) GetExecutable() bool {
 
 // Stored proves that an object is durable. Objects are named by AttemptObject and UploadObject.
 type Stored struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	ManifestHash  []byte                 `protobuf:"bytes,2,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                            // of all members
-	Receipts      []string               `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`                     // store tokens from two different stores; see auth.Keyring.CheckStored
-	ListBytes     int64                  `protobuf:"varint,5,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"` // of an attempt's object, as its receipts give them: what its manifest adds to its owner's quota
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Object       string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	ManifestHash []byte                 `protobuf:"bytes,2,opt,name=manifest_hash,json=manifestHash,proto3" json:"manifest_hash,omitempty"`
+	Size         int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`                            // of all members
+	Receipts     []string               `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`                     // store tokens from two different stores; see auth.Keyring.CheckStored
+	ListBytes    int64                  `protobuf:"varint,5,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"` // of an attempt's object, as its receipts give them: what its manifest adds to its owner's quota
+	// Of an attempt's object: the regions whose stores had it when the attempt ended, with "" for the centre. None means only the centre.
+	// The leader sets it. Readers look there first, but repair may have moved a copy since.
+	Regions       []string `protobuf:"bytes,20,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +757,13 @@ func (x *Stored) GetListBytes() int64 {
 		return x.ListBytes
 	}
 	return 0
+}
+
+func (x *Stored) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
 }
 
 // Program says how a job runs.
@@ -1313,7 +1331,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05piece\x18\x04 \x01(\rR\x05piece\"\xf0\x02\n" +
+	"\x05piece\x18\x04 \x01(\rR\x05piece\"\x8a\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1327,7 +1345,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\vother_names\x18\n" +
 	" \x03(\tR\n" +
 	"otherNames\x12\x18\n" +
-	"\arestore\x18\v \x01(\rR\arestore\x1a9\n" +
+	"\arestore\x18\v \x01(\rR\arestore\x12\x18\n" +
+	"\aregions\x18\x1e \x03(\tR\aregions\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +
@@ -1349,14 +1368,15 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12\x1e\n" +
 	"\n" +
 	"executable\x18\x04 \x01(\bR\n" +
-	"executable\"\x94\x01\n" +
+	"executable\"\xae\x01\n" +
 	"\x06Stored\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
-	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\"\xc4\x04\n" +
+	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xc4\x04\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +

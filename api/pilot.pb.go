@@ -605,6 +605,7 @@ type Held struct {
 	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"`       // the end_step of the last Trim that it has heard, whatever it could give up
 	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                // it cannot end while its pilot's trouble lasts
 	ResultBytes   int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"` // of the outputs that it is storing, once its program has succeeded
+	UnsentBytes   int64                  `protobuf:"varint,42,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"` // of result_bytes, those that have yet to leave the machine
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +685,13 @@ func (x *Held) GetStuck() bool {
 func (x *Held) GetResultBytes() int64 {
 	if x != nil {
 		return x.ResultBytes
+	}
+	return 0
+}
+
+func (x *Held) GetUnsentBytes() int64 {
+	if x != nil {
+		return x.UnsentBytes
 	}
 	return 0
 }
@@ -2499,7 +2507,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
 	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
 	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atroubleB\x0e\n" +
-	"\f_time_left_s\"\xc9\x02\n" +
+	"\f_time_left_s\"\xec\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -2509,7 +2517,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x14\n" +
 	"\x05stuck\x18( \x01(\bR\x05stuck\x12!\n" +
-	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\"Z\n" +
+	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\x12!\n" +
+	"\funsent_bytes\x18* \x01(\x03R\vunsentBytes\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +

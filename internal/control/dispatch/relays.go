@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -130,6 +131,9 @@ func (s *Service) vet(report *api.Report) {
 			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
 			if listed := auth.ListBytes(claimed) - freeListBytes; listed > 0 {
 				stored.ListBytes = listed
+			}
+			if regions := placement.Regions(s.cfg.Node.Directory(), auth.Holders(claimed)...); len(regions) > 0 && s.cfg.Known(queue.Nights) {
+				stored.Regions = regions
 			}
 		} else if queue.Finished(report.GetOutcome()) {
 			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()

@@ -272,7 +272,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	switch stored := r.GetStored(); {
 	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is tombstoned with that
 	case stored != nil:
-		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize(), ListBytes: stored.GetListBytes()}
+		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize(), ListBytes: stored.GetListBytes(), Regions: stored.GetRegions()}
 		t.progress.StoredBytes += charged(stored)
 		s.charge(t.owner, charged(stored))
 	case !old.GetRetained():

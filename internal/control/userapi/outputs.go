@@ -78,7 +78,8 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 				if err := svc.checkUncut(ctx, o, f); err != nil {
 					return err
 				}
-				o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
+				file := queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]})
+				file.Regions, o.files = o.stored.GetRegions(), append(o.files, file)
 			}
 			if len(o.files) == 0 && wanted != "" {
 				return invalid("job %s has no output %q: it has %s", o.name, wanted, strings.Join(names[:min(len(names), 10)], ", "))

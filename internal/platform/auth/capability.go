@@ -60,6 +60,15 @@ func ListBytes(stored *api.Stored) (size int64) {
 	return size
 }
 
+// Holders names the stores of an object's first two receipts, which CheckStored must have passed.
+func Holders(stored *api.Stored) (stores []string) {
+	for _, receipt := range stored.GetReceipts()[:2] {
+		claims, _ := Peek(receipt)
+		stores = append(stores, claims.GetName())
+	}
+	return stores
+}
+
 // CheckStored returns an error unless stored is the named object and two different stores vouch for it.
 func (k *Keyring) CheckStored(stored *api.Stored, object string) error {
 	if stored.GetObject() != object {
