@@ -175,6 +175,7 @@ const (
 	Cause_CAUSE_INPUT_UNAVAILABLE Cause = 17
 	Cause_CAUSE_LOST              Cause = 18
 	Cause_CAUSE_REPEATED          Cause = 19 // SYSTEM_FAULT: its program failed again where it had before, having gone back there while the other machines were busy
+	Cause_CAUSE_OUTRUN            Cause = 20 // STOPPED: another attempt of the same steps finished first, or was left to finish them
 )
 
 // Enum value maps for Cause.
@@ -200,6 +201,7 @@ var (
 		17: "CAUSE_INPUT_UNAVAILABLE",
 		18: "CAUSE_LOST",
 		19: "CAUSE_REPEATED",
+		20: "CAUSE_OUTRUN",
 	}
 	Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED":       0,
@@ -222,6 +224,7 @@ var (
 		"CAUSE_INPUT_UNAVAILABLE": 17,
 		"CAUSE_LOST":              18,
 		"CAUSE_REPEATED":          19,
+		"CAUSE_OUTRUN":            20,
 	}
 )
 
@@ -1539,6 +1542,7 @@ type Binding struct {
 	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                            // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
 	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`    // it has been moved off a pilot that reached no store, so it starts only once one answers
 	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"` // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
+	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                      // set if it is bound beside another attempt of the same steps
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1713,6 +1717,58 @@ func (x *Binding) GetYieldAfterS() float64 {
 	return 0
 }
 
+func (x *Binding) GetRace() *Race {
+	if x != nil {
+		return x.Race
+	}
+	return nil
+}
+
+// Race tells an attempt to load its job's save and to make none, so that it cannot displace those of the attempt that it races.
+type Race struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FromStep      uint32                 `protobuf:"varint,1,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"` // it gives up if it finds no save that has the steps before this one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Race) Reset() {
+	*x = Race{}
+	mi := &file_api_pilot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Race) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Race) ProtoMessage() {}
+
+func (x *Race) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Race.ProtoReflect.Descriptor instead.
+func (*Race) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Race) GetFromStep() uint32 {
+	if x != nil {
+		return x.FromStep
+	}
+	return 0
+}
+
 // Confirmed says which failures on a job's last try are not just one machine's.
 type Confirmed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1724,7 +1780,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1792,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1805,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -1776,7 +1832,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1844,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1857,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -1831,7 +1887,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1843,7 +1899,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1856,7 +1912,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -1903,7 +1959,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1915,7 +1971,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1928,7 +1984,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -1991,7 +2047,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2059,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2072,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2051,7 +2107,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2119,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2132,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2103,7 +2159,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2171,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2184,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2153,7 +2209,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2165,7 +2221,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2178,7 +2234,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 type PullRequest struct {
@@ -2192,7 +2248,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2260,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2273,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2251,7 +2307,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2319,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2332,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2303,7 +2359,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2315,7 +2371,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2328,7 +2384,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2358,7 +2414,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2370,7 +2426,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2383,7 +2439,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2419,7 +2475,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2487,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2500,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2610,7 +2666,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xaf\x06\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xd2\x06\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2632,10 +2688,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x120\n" +
 	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12!\n" +
 	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x12\"\n" +
-	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x1a9\n" +
+	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
+	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"#\n" +
+	"\x04Race\x12\x1b\n" +
+	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\"T\n" +
 	"\tConfirmed\x12(\n" +
 	"\x05steps\x18\x01 \x03(\v2\x12.tess.v1.StepRangeR\x05steps\x12\x1d\n" +
 	"\n" +
@@ -2709,7 +2768,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
 	"\x12\x16\n" +
-	"\x12OUTCOME_PIECE_DONE\x10\v*\xb3\x03\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v*\xc5\x03\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rCAUSE_MACHINE\x10\x01\x12\x15\n" +
@@ -2733,7 +2792,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x17CAUSE_INPUT_UNAVAILABLE\x10\x11\x12\x0e\n" +
 	"\n" +
 	"CAUSE_LOST\x10\x12\x12\x12\n" +
-	"\x0eCAUSE_REPEATED\x10\x13*H\n" +
+	"\x0eCAUSE_REPEATED\x10\x13\x12\x10\n" +
+	"\fCAUSE_OUTRUN\x10\x14*H\n" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +
@@ -2755,7 +2815,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -2774,97 +2834,99 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Trim)(nil),         // 14: tess.v1.Trim
 	(*SyncResponse)(nil), // 15: tess.v1.SyncResponse
 	(*Binding)(nil),      // 16: tess.v1.Binding
-	(*Confirmed)(nil),    // 17: tess.v1.Confirmed
-	(*StepRange)(nil),    // 18: tess.v1.StepRange
-	(*Shown)(nil),        // 19: tess.v1.Shown
-	(*Resume)(nil),       // 20: tess.v1.Resume
-	(*PushRequest)(nil),  // 21: tess.v1.PushRequest
-	(*Hangup)(nil),       // 22: tess.v1.Hangup
-	(*Ask)(nil),          // 23: tess.v1.Ask
-	(*PushResponse)(nil), // 24: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 25: tess.v1.PullRequest
-	(*PullResponse)(nil), // 26: tess.v1.PullResponse
-	(*Answer)(nil),       // 27: tess.v1.Answer
-	(*LineCall)(nil),     // 28: tess.v1.LineCall
-	(*LineReply)(nil),    // 29: tess.v1.LineReply
-	nil,                  // 30: tess.v1.Piece.CachesEntry
-	nil,                  // 31: tess.v1.Binding.LabelsEntry
-	nil,                  // 32: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 33: tess.v1.Resources
-	(*Peeked)(nil),       // 34: tess.v1.Peeked
-	(*AttemptID)(nil),    // 35: tess.v1.AttemptID
-	(*Stored)(nil),       // 36: tess.v1.Stored
-	(*Node)(nil),         // 37: tess.v1.Node
-	(*Directory)(nil),    // 38: tess.v1.Directory
-	(*Peek)(nil),         // 39: tess.v1.Peek
-	(*Program)(nil),      // 40: tess.v1.Program
-	(*Needs)(nil),        // 41: tess.v1.Needs
-	(*Input)(nil),        // 42: tess.v1.Input
-	(*Claims)(nil),       // 43: tess.v1.Claims
+	(*Race)(nil),         // 17: tess.v1.Race
+	(*Confirmed)(nil),    // 18: tess.v1.Confirmed
+	(*StepRange)(nil),    // 19: tess.v1.StepRange
+	(*Shown)(nil),        // 20: tess.v1.Shown
+	(*Resume)(nil),       // 21: tess.v1.Resume
+	(*PushRequest)(nil),  // 22: tess.v1.PushRequest
+	(*Hangup)(nil),       // 23: tess.v1.Hangup
+	(*Ask)(nil),          // 24: tess.v1.Ask
+	(*PushResponse)(nil), // 25: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 26: tess.v1.PullRequest
+	(*PullResponse)(nil), // 27: tess.v1.PullResponse
+	(*Answer)(nil),       // 28: tess.v1.Answer
+	(*LineCall)(nil),     // 29: tess.v1.LineCall
+	(*LineReply)(nil),    // 30: tess.v1.LineReply
+	nil,                  // 31: tess.v1.Piece.CachesEntry
+	nil,                  // 32: tess.v1.Binding.LabelsEntry
+	nil,                  // 33: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 34: tess.v1.Resources
+	(*Peeked)(nil),       // 35: tess.v1.Peeked
+	(*AttemptID)(nil),    // 36: tess.v1.AttemptID
+	(*Stored)(nil),       // 37: tess.v1.Stored
+	(*Node)(nil),         // 38: tess.v1.Node
+	(*Directory)(nil),    // 39: tess.v1.Directory
+	(*Peek)(nil),         // 40: tess.v1.Peek
+	(*Program)(nil),      // 41: tess.v1.Program
+	(*Needs)(nil),        // 42: tess.v1.Needs
+	(*Input)(nil),        // 43: tess.v1.Input
+	(*Claims)(nil),       // 44: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	33, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	34, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	7,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	9,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	34, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	35, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
-	35, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	36, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	8,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	35, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	36, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 10: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
 	2,  // 11: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	36, // 12: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	37, // 12: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	8,  // 13: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	3,  // 14: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	11, // 15: tess.v1.Report.part:type_name -> tess.v1.Part
 	10, // 16: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	30, // 17: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	31, // 17: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	11, // 18: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	37, // 19: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	35, // 20: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	38, // 19: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	36, // 20: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
 	16, // 21: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	35, // 22: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	35, // 23: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	35, // 24: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	38, // 25: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	35, // 26: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	39, // 27: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	36, // 22: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	36, // 23: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	36, // 24: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	39, // 25: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	36, // 26: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	40, // 27: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
 	14, // 28: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	35, // 29: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	40, // 30: tess.v1.Binding.program:type_name -> tess.v1.Program
-	41, // 31: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	42, // 32: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	42, // 33: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	20, // 34: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	31, // 35: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	42, // 36: tess.v1.Binding.image:type_name -> tess.v1.Input
-	19, // 37: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	36, // 29: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	41, // 30: tess.v1.Binding.program:type_name -> tess.v1.Program
+	42, // 31: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	43, // 32: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	43, // 33: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	21, // 34: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	32, // 35: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	43, // 36: tess.v1.Binding.image:type_name -> tess.v1.Input
+	20, // 37: tess.v1.Binding.software:type_name -> tess.v1.Shown
 	12, // 38: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	17, // 39: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	18, // 40: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	42, // 41: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	32, // 42: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	37, // 43: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	23, // 44: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	22, // 45: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	43, // 46: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 47: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	27, // 48: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	15, // 49: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 50: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	15, // 51: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	13, // 52: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	21, // 53: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	25, // 54: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	24, // 55: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	26, // 56: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	55, // [55:57] is the sub-list for method output_type
-	53, // [53:55] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	18, // 39: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	17, // 40: tess.v1.Binding.race:type_name -> tess.v1.Race
+	19, // 41: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	43, // 42: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	33, // 43: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	38, // 44: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	24, // 45: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	23, // 46: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	44, // 47: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 48: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	28, // 49: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	15, // 50: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 51: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	15, // 52: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	13, // 53: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	22, // 54: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	26, // 55: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	25, // 56: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	27, // 57: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	56, // [56:58] is the sub-list for method output_type
+	54, // [54:56] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2882,7 +2944,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1969,10 +1969,13 @@ type Attempt struct {
 	ExitCode      int32                  `protobuf:"varint,9,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
-	Stored        *Stored                `protobuf:"bytes,12,opt,name=stored,proto3" json:"stored,omitempty"`                   // without receipts
-	EndStep       uint32                 `protobuf:"varint,20,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"` // if it runs a piece of the job: the steps from id.piece up to this one; a merge has none
-	Steps         uint32                 `protobuf:"varint,21,opt,name=steps,proto3" json:"steps,omitempty"`                    // of the job, if end_step is set
-	Cause         Cause                  `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"` // unset if it finished or runs, and in some that the grid itself or an earlier release ended
+	Stored        *Stored                `protobuf:"bytes,12,opt,name=stored,proto3" json:"stored,omitempty"`                         // without receipts
+	EndStep       uint32                 `protobuf:"varint,20,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`       // if it runs a piece of the job: the steps from id.piece up to this one; a merge has none
+	Steps         uint32                 `protobuf:"varint,21,opt,name=steps,proto3" json:"steps,omitempty"`                          // of the job, if end_step is set
+	Cause         Cause                  `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"`       // unset if it finished or runs, and in some that the grid itself or an earlier release ended
+	Races         uint32                 `protobuf:"varint,77,opt,name=races,proto3" json:"races,omitempty"`                          // if set, it was bound beside the live attempt of the same steps that has this number
+	RacesFrom     uint32                 `protobuf:"varint,78,opt,name=races_from,json=racesFrom,proto3" json:"races_from,omitempty"` // with races: the first step that that one had not finished
+	Outlived      bool                   `protobuf:"varint,79,opt,name=outlived,proto3" json:"outlived,omitempty"`                    // it ended unfinished while another attempt of its steps went on or won, and so cost its job nothing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2110,6 +2113,27 @@ func (x *Attempt) GetCause() Cause {
 		return x.Cause
 	}
 	return Cause_CAUSE_UNSPECIFIED
+}
+
+func (x *Attempt) GetRaces() uint32 {
+	if x != nil {
+		return x.Races
+	}
+	return 0
+}
+
+func (x *Attempt) GetRacesFrom() uint32 {
+	if x != nil {
+		return x.RacesFrom
+	}
+	return 0
+}
+
+func (x *Attempt) GetOutlived() bool {
+	if x != nil {
+		return x.Outlived
+	}
+	return false
 }
 
 type ShowRequest struct {
@@ -4876,7 +4900,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc4\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x04\n" +
 	"\aAttempt\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -4894,7 +4918,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x19\n" +
 	"\bend_step\x18\x14 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x15 \x01(\rR\x05steps\x12$\n" +
-	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"H\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\x12\x14\n" +
+	"\x05races\x18M \x01(\rR\x05races\x12\x1d\n" +
+	"\n" +
+	"races_from\x18N \x01(\rR\tracesFrom\x12\x1a\n" +
+	"\boutlived\x18O \x01(\bR\boutlived\"H\n" +
 	"\vShowRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12%\n" +
 	"\x0ecompare_inputs\x18\x02 \x01(\bR\rcompareInputs\"\x8b\x02\n" +

@@ -70,6 +70,7 @@ var rules = [...]rule{ //nolint:gochecknoglobals // a constant table
 	// If it comes back to a machine that may be reclaimed, it stays.
 	api.Cause_CAUSE_SAVE_TOO_LARGE: {api.Outcome_OUTCOME_STOPPED, aLoss, Blameless, anywhere, 1},
 	api.Cause_CAUSE_STOPPED:        {api.Outcome_OUTCOME_STOPPED, aLoss, Blameless, anywhere, 0},
+	api.Cause_CAUSE_OUTRUN:         {api.Outcome_OUTCOME_STOPPED, aLoss, Blameless, anywhere, 0},
 	api.Cause_CAUSE_RECLAIMED:      {api.Outcome_OUTCOME_RECLAIMED, aLoss, Blameless, anywhere, 0},
 	api.Cause_CAUSE_LOST:           {api.Outcome_OUTCOME_LOST, aLoss, Blameless, anywhere, 0},
 }
