@@ -19,6 +19,7 @@ type backlog struct {
 
 	tasks    map[uint64]*queue.Task        // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool    // by task: files that no origin has, and that its jobs go on without
+	columns  map[uint64]*api.Selection     // by task: what its jobs are staged for, unless that is whole files
 	holding  map[uint64]bool               // tasks whose hold is on its way to the log
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
@@ -71,6 +72,7 @@ func (b *backlog) open(t *queue.Task) {
 		b.check(err)
 	}
 	b.sched.OpenTask(spec)
+	b.setColumns(t.ID, b.columns[t.ID])
 	b.recallRuns(t.ID)
 }
 
@@ -85,6 +87,7 @@ func (b *backlog) recallRuns(task uint64) {
 func (b *backlog) close(task uint64) {
 	delete(b.tasks, task)
 	delete(b.skipped, task)
+	delete(b.columns, task)
 	delete(b.holding, task)
 	b.sites.dismiss(task)
 	b.sched.CloseTask(task)

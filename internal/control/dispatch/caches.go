@@ -49,7 +49,8 @@ type cache struct {
 
 	sent    *api.OrdersResponse // not yet known to be obeyed
 	next    *api.OrdersResponse
-	orders  uint64 // the seq of the newest that was sent
+	defined map[uint64]bool // the selections that those and earlier ones have spelt out
+	orders  uint64          // the seq of the newest that was sent
 	waiting chan *api.OrdersResponse
 }
 
@@ -99,24 +100,27 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 		cs.sched.AddCache(c.name, c.region)
 		if c.incarnation == 0 { // it has not been heard from in this generation
 			for _, st := range req.GetStaged() {
-				cs.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, st.GetParts(), st.GetAgeS())
+				cs.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, schedule.Held{Parts: st.GetParts(), Bytes: st.GetBytes()}, st.GetAgeS())
 			}
 		}
 		c.incarnation, c.down, c.stats = req.GetIncarnation(), false, nil
-		c.sent, c.next = nil, &api.OrdersResponse{Reset_: true}
+		c.sent, c.next, c.defined = nil, &api.OrdersResponse{Reset_: true}, map[uint64]bool{}
 	case !known || req.GetSeq() != c.seq+1:
 		return false
 	}
 	c.seq, c.heard, c.complete = req.GetSeq(), cs.now, !req.GetPartial()
-	remains := make(map[uint64]uint64, len(req.GetEvicting()))
+	remains := make(map[uint64]schedule.Held, len(req.GetEvicting()))
 	for _, file := range req.GetEvicting() {
-		remains[file] = 0
+		remains[file] = schedule.Held{}
 	}
-	for i, file := range req.GetFiles() {
+	for _, m := range req.GetMeasured() {
+		cs.sched.Measured(m.GetSelection(), m.GetBytes(), m.GetOf())
+	}
+	for file, held := range holdings(req) {
 		if _, evicting := remains[file]; evicting {
-			remains[file] = req.GetParts()[i]
+			remains[file] = held
 		} else {
-			cs.sched.SetWarmth(c.name, file, req.GetParts()[i])
+			cs.sched.SetHeld(c.name, file, held)
 		}
 	}
 	cs.sched.SetDelayed(c.name, req.GetDelayed())
@@ -189,20 +193,15 @@ func (cs *caches) Owner(file uint64, region string) string {
 func (cs *caches) plan() bool {
 	all, more := cs.sched.Plan()
 	for _, o := range all {
-		owner := func(file uint64) *api.OrdersResponse {
-			if c := cs.byName[cs.Owner(file, o.Region)]; c != nil {
-				return c.pending()
-			}
-			return &api.OrdersResponse{}
-		}
 		for _, file := range o.Unstage {
-			to := owner(file)
-			to.Unstage = append(to.Unstage, file)
+			if c := cs.byName[cs.Owner(file, o.Region)]; c != nil {
+				c.pending().Unstage = append(c.pending().Unstage, file)
+			}
 		}
 		for _, st := range o.Stage {
-			if file, err := catalog.File(cs.db, st.File); cs.check(err) {
-				to := owner(st.File)
-				to.Stage = append(to.Stage, &api.Stage{File: file, Parts: st.Parts, FromRegion: st.From})
+			c := cs.byName[cs.Owner(st.File, o.Region)]
+			if file, err := catalog.File(cs.db, st.File); cs.check(err) && c != nil {
+				c.stage(file, st)
 			}
 		}
 		for _, rk := range o.Ranks {
@@ -295,7 +294,7 @@ func (cs *caches) sizesKnown(region string) bool {
 }
 
 // judgeEvictions lets c evict from files, so that only some parts of each remain, and returns those that it may not.
-func (cs *caches) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint64) (retained []uint64) {
+func (cs *caches) judgeEvictions(c *cache, files []uint64, remains map[uint64]schedule.Held) (retained []uint64) {
 	if len(files) == 0 || !cs.pins.pinInherited(c.region) {
 		return files
 	}
@@ -303,7 +302,7 @@ func (cs *caches) judgeEvictions(c *cache, files []uint64, remains map[uint64]ui
 		if cs.sched.MustKeep(c.name, file) {
 			retained = append(retained, file)
 		} else {
-			cs.sched.SetWarmth(c.name, file, remains[file])
+			cs.sched.SetHeld(c.name, file, remains[file])
 		}
 	}
 	return retained

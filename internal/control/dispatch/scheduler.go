@@ -54,6 +54,7 @@ type backlogScheduler interface {
 	OpenTask(schedule.Task)
 	CloseTask(id uint64)
 	Reread(task uint64)
+	SetColumns(task uint64, c schedule.Columns)
 	Offer(unit schedule.Job)
 	Withdraw(schedule.JobID)
 	WithdrawJob(task uint64, job uint32)
@@ -67,10 +68,11 @@ type backlogScheduler interface {
 type cacheScheduler interface {
 	AddCache(name, region string)
 	RemoveCache(name string)
-	SetWarmth(cache string, file, parts uint64)
+	SetHeld(cache string, file uint64, held schedule.Held)
+	Measured(selection uint64, bytes, of int64)
 	SetDelayed(cache string, files []uint64)
 	SetTraffic(cache string, t schedule.Traffic)
-	RecallStaged(region string, in schedule.Input, parts uint64, age float64)
+	RecallStaged(region string, in schedule.Input, came schedule.Held, age float64)
 	Repin(region string)
 
 	Plan() (orders []schedule.Orders, more bool)

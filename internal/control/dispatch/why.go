@@ -157,6 +157,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 // whyData says how a job's inputs stand, unless they are no reason for it to wait.
 func whyData(w schedule.Wait) string {
 	lacks := fmt.Sprintf("region %s lacks %s of its %s of inputs", w.Region, units.Size(w.Missing).Human(), units.Size(w.Bytes).Human())
+	if w.Columns > 0 {
+		lacks = fmt.Sprintf("region %s lacks about %s of the %s that its columns take", w.Region, units.Size(w.Missing).Human(), units.Size(w.Columns).Human())
+	}
 	if w.Reads > 0 && w.Reads < w.Missing {
 		lacks += fmt.Sprintf(", of which it is expected to read %s", units.Size(w.Reads).Human())
 	}

@@ -35,44 +35,62 @@ func (s *Scheduler) RemoveCache(name string) {
 	s.stager.Reset(c.Region)
 }
 
-// SetWarmth records which 64ths of a file a declared cache now holds.
+// SetWarmth is SetHeld for a file of which the cache has only whole 64ths.
 func (s *Scheduler) SetWarmth(cacheName string, id, parts uint64) {
+	s.SetHeld(cacheName, id, Held{Parts: parts})
+}
+
+// SetHeld records what a declared cache now holds of a file.
+func (s *Scheduler) SetHeld(cacheName string, id uint64, held Held) {
 	c := s.state.Caches[cacheName]
 	if c == nil {
 		return
 	}
 	f, r := s.state.File(id), c.Region
-	before := f.Parts(r)
-	switch at := slices.IndexFunc(f.Held, func(h state.Holding) bool { return h.Cache == c }); {
-	case at >= 0 && parts != 0:
-		f.Held[at].Count(f, -1)
-		f.Held[at].Parts = parts
-		f.Held[at].Count(f, 1)
-	case at >= 0:
-		if f.Held[at].Rank != Ordinary {
+	before := f.In(r)
+	at := slices.IndexFunc(f.Held, func(h state.Holding) bool { return h.Cache == c })
+	if at < 0 {
+		at, f.Held, c.Files[id] = len(f.Held), append(f.Held, state.Holding{Cache: c, Rank: Ordinary}), f
+	}
+	h := &f.Held[at]
+	h.Count(f, -1)
+	if h.Blocks = s.state.Reported(held, h.Blocks); !h.Empty() {
+		h.Count(f, 1)
+	} else {
+		if h.Rank != Ordinary {
 			r.Orders.Ranks = append(r.Orders.Ranks, Ranked{Cache: c.Name, File: id, Rank: Ordinary})
 		}
-		f.Held[at].Count(f, -1)
 		f.Held = slices.Delete(f.Held, at, at+1)
 		delete(c.Files, id)
-	case parts != 0:
-		f.Held = append(f.Held, state.Holding{Cache: c, Parts: parts, Rank: Ordinary})
-		c.Files[id] = f
+	}
+	if t := f.Transfer(r); t != nil && held.Parts == Whole && t.Goal.Bytes(f) < f.Size/2 { // the cache could not pick the columns out
+		for _, c := range t.Want {
+			s.Measured(c.ID, f.Size, f.Size)
+		}
 	}
 	s.stager.Warmed(f, r, before)
-	if was, is := before == Whole, f.Parts(r) == Whole; f.Size > 0 && (was != is || !s.state.Planned()) {
-		for _, rd := range f.Readers {
-			if is && !was {
-				rd.Job.Spots[r.Index].Absent--
-			} else if was && !is {
-				rd.Job.Spots[r.Index].Absent++
-			}
-		}
-		for _, rd := range f.Readers {
-			s.matcher.PlaceIn(rd.Job, r)
+	s.repost(f, r, before)
+	s.state.Forget(f)
+}
+
+// repost takes word that what r holds of f has changed, for the readers that are no longer ready there, or are nearer to it.
+func (s *Scheduler) repost(f *state.File, r *state.Region, before state.Blocks) {
+	now := f.In(r)
+	if f.Size == 0 || s.state.Planned() && now.CoversSame(before) {
+		return
+	}
+	for _, rd := range f.Readers {
+		if was, is := before.Covers(rd.Job.Columns), now.Covers(rd.Job.Columns); is && !was {
+			rd.Job.Spots[r.Index].Absent--
+		} else if was && !is {
+			rd.Job.Spots[r.Index].Absent++
 		}
 	}
-	s.state.Forget(f)
+	for _, rd := range f.Readers {
+		if j := rd.Job; before.Covers(j.Columns) != now.Covers(j.Columns) || !s.state.Planned() {
+			s.matcher.PlaceIn(j, r)
+		}
+	}
 }
 
 // Warmth returns, for each region that holds any of the inputs, how many of their bytes it holds.
@@ -81,7 +99,7 @@ func (s *Scheduler) Warmth(inputs []Input) map[string]int64 {
 	for _, in := range inputs {
 		if known := s.state.Files[in.File]; known != nil {
 			f := state.File{Size: in.Size, Held: known.Held}
-			f.EachRegion(func(r *state.Region, parts uint64) { warm[r.Name] += f.Size - f.Bytes(^parts) })
+			f.EachRegion(func(r *state.Region, held state.Blocks) { warm[r.Name] += f.Size - held.Lack(&f, nil) })
 		}
 	}
 	return warm
@@ -119,7 +137,7 @@ func (s *Scheduler) Uploaded(region string, bytes int64) {
 	s.stager.Uploaded(s.state.Region(region), bytes)
 }
 
-// RecallStaged takes word that an earlier leader had parts of a file sent to a region from its origin, age seconds ago.
-func (s *Scheduler) RecallStaged(region string, in Input, parts uint64, age float64) {
-	s.stager.Recall(s.state.Region(region), in, parts, age)
+// RecallStaged takes word that an earlier leader had some of a file sent to a region from its origin, age seconds ago.
+func (s *Scheduler) RecallStaged(region string, in Input, came Held, age float64) {
+	s.stager.Recall(s.state.Region(region), in, came, age)
 }

@@ -30,6 +30,7 @@ type Wait struct {
 	// Region is where it is closest to ready, among those with pilots that fit, and Missing what that lacks.
 	Region         string
 	Bytes, Missing int64
+	Columns        int64 // the part of Bytes that it is staged for, if its columns are known. Missing is then of those.
 	Reads          int64 // the part of Missing that it would fetch, which is less if it streams
 
 	// What the planner, if there is one, means to do about that.
@@ -152,8 +153,11 @@ func (s *Scheduler) explainData(j *state.Job, w *Wait) {
 	}
 	var stuck, delayed bool
 	w.Region, w.Missing, w.Rate = r.Name, 0, r.Rate()
+	if j.Columns != nil {
+		w.Columns = j.Wants
+	}
 	for _, in := range j.Inputs {
-		w.Missing += in.File.Bytes(^in.File.Parts(r))
+		w.Missing += in.File.In(r).Lack(in.File, j.Columns)
 		if st := in.File.Find(r); st != nil && st.Transfer != nil {
 			stuck = stuck || st.Transfer.Stuck
 			if st.Transfer.Delayed != nil {

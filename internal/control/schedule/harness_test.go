@@ -155,7 +155,7 @@ func (g *rig) audit() {
 		for i, r := range g.state.Regions {
 			var absent int32
 			for _, in := range j.Inputs {
-				if !in.File.HeldIn(r) {
+				if !in.File.HeldIn(r, j.Columns) {
 					absent++
 				}
 				if g.state.Files[in.File.ID] != in.File || in.File.Readers[in.Reader].Job != j {
@@ -216,9 +216,7 @@ func (g *rig) auditPlanner() {
 		for _, j := range g.state.Window {
 			var lack int64
 			for _, in := range j.Inputs {
-				if in.File.Lacks(r) {
-					lack += in.File.Bytes(^in.File.Parts(r))
-				}
+				lack += in.File.Promised(r).Lack(in.File, j.Columns)
 			}
 			if lack != j.Spots[i].Lack {
 				g.t.Fatalf("job %v lacks %d bytes that %s has not ordered, but the planner says %d", j.ID, lack, r.Name, j.Spots[i].Lack)
@@ -228,7 +226,10 @@ func (g *rig) auditPlanner() {
 			}
 		}
 		for _, fl := range r.Transfers {
-			flying += fl.File.Bytes(^fl.File.Parts(r))
+			held := fl.File.In(r)
+			if flying += fl.Left; held.Meets(fl.Want) || fl.Want == nil && fl.Left != max(held.Lack(fl.File, nil), fl.Bytes/128) {
+				g.t.Fatalf("%s awaits %d bytes of file %d, and lacks %d", r.Name, fl.Left, fl.File.ID, held.Lack(fl.File, nil))
+			}
 		}
 		g.auditRoom(r)
 		if math.Abs(work-r.Work) > 1e-3 || flying != r.Ordered {
@@ -248,7 +249,7 @@ func (g *rig) auditRoom(r *state.Region) {
 		for _, f := range g.state.Files {
 			for _, h := range f.Held {
 				if h.Cache == c && h.Rank >= Wanted {
-					want.Ranked[h.Rank] += f.Bytes(h.Parts) + state.FileOverhead
+					want.Ranked[h.Rank] += h.Bytes(f) + state.FileOverhead
 				}
 			}
 			if st := f.Find(r); st != nil && st.Cache == c {

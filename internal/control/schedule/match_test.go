@@ -306,6 +306,8 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 				jobs[i].Needs.Disk = int64(rng.IntN(5))
 			}
 			g.submit(Task{User: fmt.Sprint("u", rng.IntN(12)), Streams: rng.IntN(4) == 0}, jobs...)
+			g.SetColumns(g.nextID-rng.Uint64N(3), Columns{ID: rng.Uint64N(4), Names: []string{"a", "b", "c"}[rng.IntN(3):]})
+			g.Measured(rng.Uint64N(4), rng.Int64N(gib), gib)
 		case 1:
 			pilots = append(pilots, g.join(Machine{
 				Region: region(), Resources: Resources{Cores: 1 + rng.IntN(4), Memory: int64(rng.IntN(9)), Disk: int64(rng.IntN(9))},
@@ -318,7 +320,8 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 		case 3, 4:
 			r := region()
 			g.hold(r)
-			g.SetWarmth(r, rng.Uint64N(20), []uint64{0, Whole, Whole, rng.Uint64()}[rng.IntN(4)])
+			some := Held{Selections: []uint64{1 + rng.Uint64N(3), 4}[rng.IntN(3):], Bytes: rng.Int64N(gib)}
+			g.SetHeld(r, rng.Uint64N(20), []Held{{}, {Parts: Whole}, {Parts: Whole}, {Parts: rng.Uint64()}, some, some}[rng.IntN(6)])
 		case 5:
 			if task := rng.Uint64N(g.nextID + 1); rng.IntN(3) == 0 {
 				g.CloseTask(task)

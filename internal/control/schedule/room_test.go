@@ -17,7 +17,7 @@ func (g *rig) cramp(region string, room int64, files ...uint64) {
 // spend has a region fetch a file from its origin twice, under an earlier leader.
 func (g *rig) spend(region string, file uint64) {
 	for range 2 {
-		g.RecallStaged(region, Input{File: file, Size: gib}, Whole, 0)
+		g.RecallStaged(region, Input{File: file, Size: gib}, Held{Parts: Whole}, 0)
 	}
 }
 

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 
@@ -25,7 +26,7 @@ func TestACopyComesFromAnotherRegionIfTheOriginHasACap(t *testing.T) {
 		for _, o := range g.orders {
 			got = append(got, o.Stage...)
 		}
-		if want := []Stage{{File: 1, Parts: Whole}, {File: 99, Parts: Whole, From: from}}; !slices.Equal(got, want) {
+		if want := []Stage{{File: 1, Parts: Whole}, {File: 99, Parts: Whole, From: from}}; !reflect.DeepEqual(got, want) {
 			t.Errorf("with an egress of %g, ordered %v, want %v", egress, got, want)
 		}
 	}

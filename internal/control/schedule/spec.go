@@ -9,6 +9,8 @@ type (
 	Trim      = spec.Trim
 	Orders    = spec.Orders
 	Stage     = spec.Stage
+	Columns   = spec.Columns
+	Held      = spec.Held
 	Rank      = spec.Rank
 	Ranked    = spec.Ranked
 	Traffic   = spec.Traffic
@@ -31,6 +33,7 @@ type (
 // Constants of package spec.
 const (
 	Whole         = spec.Whole
+	MaxSelections = spec.MaxSelections
 	ScannedOnce   = spec.ScannedOnce
 	HeldElsewhere = spec.HeldElsewhere
 	Ordinary      = spec.Ordinary

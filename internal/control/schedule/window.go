@@ -65,6 +65,7 @@ func (s *Scheduler) CloseTask(id uint64) {
 		s.drop(t.Waiting[len(t.Waiting)-1])
 	}
 	s.state.DropSpans(t)
+	s.SetColumns(id, Columns{})
 	t.Owner.Tasks--
 	delete(s.tasks, id)
 }
@@ -158,6 +159,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
 		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
+	j.Columns = j.Selection()
 	if !g.Planned() {
 		j.CutFrom = j.End
 	}

@@ -83,7 +83,7 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 	case j.Divisible() && v.Left > 2*p.Shortest(j):
 		var pool state.Pool
 		for _, other := range p.Regions {
-			if other == r || !p.Bulky(j) && (len(j.Inputs) == 0 || j.Inputs[len(j.Inputs)-1].File.HeldIn(other)) {
+			if other == r || !p.Bulky(j) && (len(j.Inputs) == 0 || j.Inputs[len(j.Inputs)-1].File.HeldIn(other, j.Columns)) {
 				pool.Add(p.Grid, other)
 			}
 		}

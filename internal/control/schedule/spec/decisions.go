@@ -32,11 +32,29 @@ type Orders struct {
 	Ranks   []Ranked
 }
 
-// Stage orders some 64ths of a file.
+// Columns names the columns that a task reads.
+type Columns struct {
+	ID    uint64 // of the selection
+	Tree  string
+	Names []string
+}
+
+// MaxSelections is how many selections a cache remembers of one file.
+const MaxSelections = 64
+
+// Held is what a cache has of a file.
+type Held struct {
+	Parts      uint64   // whole 64ths
+	Selections []uint64 // that it has in full
+	Bytes      int64    // in all, if it has more than Parts
+}
+
+// Stage orders some 64ths of a file, or only the blocks of some selections.
 type Stage struct {
-	File  uint64
-	Parts uint64
-	From  string // the region whose caches should send them; empty is the origin
+	File       uint64
+	Parts      uint64
+	Selections []Columns
+	From       string // the region whose caches should send them; empty is the origin
 }
 
 // Rank orders eviction, lowest first.

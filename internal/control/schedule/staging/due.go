@@ -100,11 +100,12 @@ func (p *Stager) nextDue(r *state.Region) (first *state.Job, next *state.File, f
 		if first != nil && (first.Express && !j.Express || first.Express == j.Express && cost >= least) {
 			continue
 		}
-		at := slices.IndexFunc(j.Inputs, func(in state.Input) bool { return in.File.Lacks(r) })
-		if at < 0 || j.Task.Owner.Delayed > 0 && !j.Express && !j.Inputs[at].File.Copied() || !p.orderable(j.Inputs[at].File) {
+		at := slices.IndexFunc(j.Inputs, func(in state.Input) bool { return in.File.Lacks(r, j.Columns) })
+		want := j.Columns.Want()
+		if at < 0 || j.Task.Owner.Delayed > 0 && !j.Express && !j.Inputs[at].File.Copied(want) || !p.orderable(j.Inputs[at].File, want) {
 			continue
 		}
-		if o := p.supplier(j.Inputs[at].File, r, state.Never); o != nil {
+		if o := p.supplier(j.Inputs[at].File, want, r, state.Never); o != nil {
 			first, least, next, from = j, cost, j.Inputs[at].File, o
 		}
 	}
@@ -118,15 +119,15 @@ func (p *Stager) creditDue(r *state.Region, bytes int64) {
 
 // orderDue orders f for j, which is due, once there is room for all of j.
 func (p *Stager) orderDue(j *state.Job, f *state.File, r *state.Region, from *state.Source) bool {
-	bytes := f.Size
-	if p.roomFor(r, j.Inputs, j.Bytes, 1, p.protected(r)) {
+	bytes := state.Blocks{}.Lack(f, j.Columns)
+	if p.roomFor(r, loadOf(j, 1), p.protected(r)) {
 		if r.Completing != j { // or f could push out the rest
 			r.Completing = j
 			for _, in := range j.Inputs {
 				p.promote(in.File, r, spec.NeededSoon)
 			}
 		}
-		p.order(f, r, from)
+		p.order(f, j.Columns.Want(), r, from)
 	} else {
 		bytes = j.Spots[r.Index].Lack
 		if !p.force(j, r) {

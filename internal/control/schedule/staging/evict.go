@@ -34,18 +34,19 @@ func (p *Stager) untouchable(r *state.Region, express bool) spec.Rank {
 }
 
 // force orders all that r lacks for j at once, if it can evict enough. File by file, each could push out the last.
-func (p *Stager) force(j *state.Job, r *state.Region) bool {
-	if !p.roomFor(r, j.Inputs, j.Bytes, 1, p.untouchable(r, j.Express)) {
+func (p *Stager) force(j *state.Job, r *state.Region) (ordered bool) {
+	if !p.roomFor(r, loadOf(j, 1), p.untouchable(r, j.Express)) {
 		return false
 	}
 	for _, in := range j.Inputs {
-		if f := in.File; f.Lacks(r) {
-			p.order(f, r, cmp.Or(p.supplier(f, r, r.Marginal), p.listing(f)))
+		if f, want := in.File, j.Columns.Want(); f.Lacks(r, j.Columns) {
+			p.order(f, want, r, cmp.Or(p.supplier(f, want, r, r.Marginal), p.listing(f, want)))
+			ordered = true
 		} else {
 			p.promote(f, r, spec.NeededSoon)
 		}
 	}
-	return true
+	return ordered
 }
 
 // closest returns the reader of f that r could complete most cheaply. Those with no home come first.

@@ -24,7 +24,8 @@ func (p *Stager) countFresh(f *state.File, standsFor int) {
 	}
 	var share float64
 	for i := 0; i < len(f.Readers) && share < 1; i += f.Sample() {
-		share = max(share, p.Ratio(f.Readers[i].Job))
+		j := f.Readers[i].Job
+		share = max(share, p.Ratio(j)*(float64(j.Wants+1)/float64(j.Bytes+1)))
 	}
 	p.freshSoFar += float64(standsFor) * share * float64(f.Size)
 }
@@ -43,7 +44,6 @@ func (p *Stager) leanest(r *state.Region, l *state.Candidates) *state.Job {
 	}
 	r.Lean, r.LeanUntil = nil, p.Now+p.lookahead(r)/4
 	search := retiring{region: r, weighed: map[*state.Job]bool{}, covered: map[*state.Job]int64{}}
-	stuck := func(in state.Input) bool { return in.File.Lacks(r) && givesUpOn(r, p.listing(in.File)) }
 	var most float64
 	for _, w := range l.Files {
 		for i := 0; i < len(w.File.Readers) && search.visits < leanSearch; i += w.File.Sample() {
@@ -53,6 +53,9 @@ func (p *Stager) leanest(r *state.Region, l *state.Candidates) *state.Job {
 				continue
 			}
 			v := search.weigh(j) * p.nearness(j, r) / float64(j.Spots[r.Index].Lack)
+			stuck := func(in state.Input) bool {
+				return in.File.Lacks(r, j.Columns) && givesUpOn(r, p.listing(in.File, j.Columns.Want()))
+			}
 			if v > most*1.01 && !slices.ContainsFunc(j.Inputs, stuck) {
 				r.Lean, most = j, v
 			}
@@ -76,17 +79,17 @@ func (s *retiring) weigh(j *state.Job) (retired float64) {
 	retired = s.retires(j)
 	for _, in := range j.Inputs {
 		f := in.File
-		if !f.Lacks(s.region) {
+		if !f.Lacks(s.region, j.Columns) {
 			continue
 		}
-		bytes := f.Bytes(^f.Parts(s.region))
+		held := f.In(s.region)
 		for i := 0; i < len(f.Readers); i += f.Sample() {
 			other := f.Readers[i].Job
 			s.visits++
-			if other == j || other.Home != nil {
+			if other == j || other.Home != nil || j.Columns != nil && j.Columns != other.Columns {
 				continue
 			}
-			left := other.Spots[s.region.Index].Lack - s.covered[other]
+			bytes, left := held.Lack(f, other.Columns), other.Spots[s.region.Index].Lack-s.covered[other]
 			s.covered[other] += bytes
 			if 0 < left && left <= bytes {
 				retired += s.retires(other)
@@ -100,7 +103,7 @@ func (s *retiring) weigh(j *state.Job) (retired float64) {
 func (s *retiring) retires(j *state.Job) (bytes float64) {
 	s.visits += len(j.Inputs)
 	for _, in := range j.Inputs {
-		bytes += float64(in.File.Size) / float64(len(in.File.Readers))
+		bytes += float64(state.Blocks{}.Lack(in.File, j.Columns)) / float64(len(in.File.Readers))
 	}
 	return bytes
 }

@@ -1,24 +1,21 @@
 package staging
 
 import (
-	"cmp"
-
 	"example.org/tess/internal/control/schedule/spec"
 	"example.org/tess/internal/control/schedule/state"
 )
 
 // keep ranks each copy of f by what the queue will want of it. If f is stranded, it counts as so many files toward the sweep's sum.
 func (p *Stager) keep(f *state.File, standsFor int) {
-	var holder *state.Region // the first that has it all
 	copies := 0
-	f.EachRegion(func(r *state.Region, parts uint64) {
-		if parts == spec.Whole {
-			copies, holder = copies+1, cmp.Or(holder, r)
+	f.EachRegion(func(r *state.Region, held state.Blocks) {
+		if held.Covers(nil) {
+			copies++
 		}
 	})
-	f.EachRegion(func(r *state.Region, parts uint64) {
+	f.EachRegion(func(r *state.Region, held state.Blocks) {
 		rank, stranded := spec.HeldElsewhere, false
-		if copies == 0 || copies == 1 && parts == spec.Whole {
+		if copies == 0 || copies == 1 && held.Covers(nil) {
 			rank = spec.Ordinary
 		}
 		if f.Staged && f.Reads == 1 && len(f.Readers) == 0 {
@@ -26,12 +23,12 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 		}
 		for i := 0; i < len(f.Readers) && rank < spec.NeededSoon; i += f.Sample() {
 			switch j := f.Readers[i].Job; {
-			case j.Home == r && !j.Spots[r.Index].Overflows, j.Due == r && j == r.Completing, j.Scattered && r == holder:
+			case j.Home == r && !j.Spots[r.Index].Overflows, j.Due == r && j == r.Completing, j.Scattered && r == holder(f, j):
 				rank = spec.NeededSoon
 			case j.Spots[r.Index].Overflows && f.Size > r.Space/int64(2*len(r.Caches)):
 			case j.Home == nil && j.Nearest == r:
 				rank, stranded = max(rank, spec.Wanted), true
-			case r == holder && (j.Home == nil && (j.Nearest == nil || f.Parts(j.Nearest) != spec.Whole) || j.Home != nil && f.Parts(j.Home) != spec.Whole):
+			case r == holder(f, j) && (j.Home == nil && (j.Nearest == nil || !f.HeldIn(j.Nearest, j.Columns)) || j.Home != nil && !f.HeldIn(j.Home, j.Columns)):
 				rank = max(rank, spec.Wanted) // from here it can be copied
 			case j.Home == nil || j.Spots[r.Index].Lack == 0:
 				rank = max(rank, spec.Ordinary)
@@ -45,10 +42,20 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 			}
 		}
 		if stranded {
-			r.Stranded += int64(standsFor) * f.Bytes(parts)
+			r.Stranded += int64(standsFor) * held.Bytes(f)
 		}
 		p.rank(f, r, rank)
 	})
+}
+
+// holder returns the first region that has all that j reads of f, or nil.
+func holder(f *state.File, j *state.Job) *state.Region {
+	for _, h := range f.Held {
+		if r := h.Cache.Region; h.Covers(j.Columns) || f.In(r).Covers(j.Columns) {
+			return r
+		}
+	}
+	return nil
 }
 
 // rank tells r's caches that hold f of its rank, if they do not know it.

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"example.org/tess/internal/control/schedule/balance"
-	"example.org/tess/internal/control/schedule/spec"
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -22,6 +21,9 @@ func (p *Stager) mayStage(j *state.Job, r *state.Region) bool {
 
 // locate works out afresh where j can run, and at what cost.
 func (p *Stager) locate(j *state.Job) {
+	if j.Columns != j.Selection() {
+		j.Survey()
+	}
 	var newest state.Novelty
 	if len(j.Avoid) > 0 {
 		newest = p.Newest(j, nil)
@@ -50,15 +52,21 @@ func (p *Stager) scattered(j *state.Job) bool {
 	runs := func(r *state.Region) bool { return r.Cores > 0 && p.Fits(j, r) && !j.Spots[r.Index].Overflows }
 	return !slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return j.Spots[r.Index].Lack == 0 && runs(r) }) &&
 		!slices.ContainsFunc(j.Inputs, func(in state.Input) bool {
-			return !slices.ContainsFunc(in.File.Held, func(h state.Holding) bool { return h.Parts == spec.Whole && runs(h.Cache.Region) })
+			return !slices.ContainsFunc(in.File.Held, func(h state.Holding) bool { return h.Covers(j.Columns) && runs(h.Cache.Region) })
 		})
 }
 
-// relack changes what r has neither got nor ordered of f, for all its readers.
-func (p *Stager) relack(f *state.File, r *state.Region, change int64) {
+// relack takes word that what r has got or ordered of f has changed, for all its readers.
+func (p *Stager) relack(f *state.File, r *state.Region, before state.Blocks) {
+	now := f.Promised(r)
+	if now == before {
+		return
+	}
 	for _, rd := range f.Readers {
-		rd.Job.Spots[r.Index].Lack += change
-		p.rehome(rd.Job)
+		if change := now.Lack(f, rd.Job.Columns) - before.Lack(f, rd.Job.Columns); change != 0 {
+			rd.Job.Spots[r.Index].Lack += change
+			p.rehome(rd.Job)
+		}
 	}
 }
 
@@ -67,7 +75,7 @@ func (p *Stager) rehome(j *state.Job) {
 	var home *state.Region
 	var lowest float64
 	j.Nearest, p.costs = nil, p.costs[:0]
-	perByte := min(1/float64(j.Density+1e-20), p.Ratio(j)*float64(j.Bytes)/j.Work()) / float64(j.Bytes+1)
+	perByte := min(1/float64(j.Density+1e-20), p.Ratio(j)*float64(j.Wants)/j.Work()) / float64(j.Wants+1)
 	for i, r := range p.Regions {
 		sp, cost := &j.Spots[i], balance.Impossible
 		switch {

@@ -76,7 +76,7 @@ func (p *Stager) full(r *state.Region) bool {
 
 // next gives r's link its next order, if there is one to give. Jobs that are due and files of high value take turns, byte for byte.
 func (p *Stager) next(r *state.Region) bool {
-	var best, blocked state.Candidate
+	var best, blocked choice
 	var from *state.Source
 	var marginal float64 // also of a file whose source is busy, or streaming jobs would crowd in there
 	var list, blockedList *state.Candidates
@@ -91,13 +91,13 @@ func (p *Stager) next(r *state.Region) bool {
 		}
 		marginal = max(marginal, c.Value)
 		if c.Value > best.Value {
-			if o := p.supplier(c.File, r, c.Value); o != nil {
+			if o := p.supplier(c.File, c.want, r, c.Value); o != nil {
 				best, from, list = c, o, l
 			}
 		}
 	}
 	if blocked.Value > 4*best.Value { // what fits would only take the room that it waits for
-		best = state.Candidate{}
+		best = choice{}
 	}
 	r.Marginal = marginal
 	if best.File == nil && blocked.File == nil || r.DueCredit >= 0 {
@@ -112,10 +112,10 @@ func (p *Stager) next(r *state.Region) bool {
 	switch {
 	case whole != nil:
 	case best.File != nil:
-		p.creditDue(r, best.File.Size)
+		p.creditDue(r, best.bytes)
 		list.Taken++
 		r.Drawing = best.Value
-		p.order(best.File, r, from)
+		p.order(best.File, best.want, r, from)
 		return true
 	case blocked.File != nil:
 		whole = p.closest(blocked.File, r)

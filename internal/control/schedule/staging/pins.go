@@ -13,7 +13,7 @@ func (p *Stager) Pin(j *state.Job, r *state.Region) {
 		p.activate(in.File)
 		if !j.Passes {
 			p.rank(in.File, r, spec.Pinned)
-			p.setAside(in.File, r, p.appetite(j))
+			p.setAside(in.File, r, loadOf(j, p.appetite(j)))
 		}
 	}
 }

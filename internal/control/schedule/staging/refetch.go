@@ -16,7 +16,7 @@ func (p *Stager) fetched(f *state.File) bool {
 // in vain as often as regions have had it.
 func (p *Stager) evicted(f *state.File, r *state.Region, parts uint64) {
 	p.evicting = p.evicting || r.Ledger.Had(f) != 0
-	if len(f.Readers) == 0 || f.Copied() {
+	if len(f.Readers) == 0 || f.Copied(f.Readers[0].Job.Columns.Want()) {
 		return
 	}
 	var again int64
@@ -29,8 +29,8 @@ func (p *Stager) evicted(f *state.File, r *state.Region, parts uint64) {
 // refetch returns the bytes that r would have from an origin a second time, to complete j.
 func refetch(j *state.Job, r *state.Region) (bytes int64) {
 	for _, in := range j.Inputs {
-		if f := in.File; f.Lacks(r) && !f.Copied() {
-			bytes += f.Bytes(f.Evicted(r))
+		if f := in.File; f.Lacks(r, j.Columns) && !f.Copied(j.Columns.Want()) {
+			bytes += min(f.Bytes(f.Evicted(r)), f.In(r).Lack(f, j.Columns))
 		}
 	}
 	return bytes
@@ -43,7 +43,7 @@ func (p *Stager) ration(j *state.Job) (changed bool) {
 	if !p.evicting {
 		return false
 	}
-	uncopied := slices.ContainsFunc(j.Inputs, func(in state.Input) bool { return !in.File.Copied() })
+	uncopied := slices.ContainsFunc(j.Inputs, func(in state.Input) bool { return !in.File.Copied(j.Columns.Want()) })
 	var least *state.Region
 	var leastExcess float64
 	open := j.Home != nil
@@ -77,10 +77,11 @@ func (p *Stager) ration(j *state.Job) (changed bool) {
 	return changed
 }
 
-// Recall takes word that an earlier leader had parts of a file sent to r from its origin, age seconds ago.
-func (p *Stager) Recall(r *state.Region, in spec.Input, parts uint64, age float64) {
+// Recall takes word that an earlier leader had some of a file sent to r from its origin, age seconds ago.
+func (p *Stager) Recall(r *state.Region, in spec.Input, came spec.Held, age float64) {
 	if age < state.PageLeases*p.Config.Lease {
-		p.Enter(&state.File{ID: in.File, Size: in.Size}, r, parts)
+		f := &state.File{ID: in.File, Size: in.Size}
+		p.Enter(f, r, p.Reported(came, state.Blocks{}).Extent(f))
 		p.evicting = true
 	}
 }

@@ -39,53 +39,72 @@ func (p *Stager) holds(r *state.Region, inputs []state.Input, bytes func(*state.
 	return fits
 }
 
-// footprint is the room that f takes in r once a job has read a share of it, all of which may be new.
-func footprint(f *state.File, r *state.Region, share float64) int64 {
-	return min(f.Bytes(f.Parts(r))+int64(share*float64(f.Size)), f.Size)
+// A load is what some inputs would bring into a region: a share of what is wanted of each, all of which may be new.
+type load struct {
+	inputs []state.Input
+	bytes  int64 // the size of their files
+	want   state.Want
+	share  float64
 }
 
-// roomFor reports whether r can hold what it has of some inputs, and a further share of each, beside all that ranks keep or higher.
-// The inputs have so many bytes in all.
-func (p *Stager) roomFor(r *state.Region, inputs []state.Input, bytes int64, share float64, keep spec.Rank) bool {
-	return p.within(r, inputs, bytes, share, keep, func(c *state.Cache, _ int64) int64 { return c.Spare(keep) })
+func loadOf(j *state.Job, share float64) load {
+	return load{j.Inputs, j.Bytes, j.Columns.Want(), share}
 }
 
-func (p *Stager) within(r *state.Region, inputs []state.Input, bytes int64, share float64, keep spec.Rank, room roomOf) bool {
+// footprint is the room that f would then take in r.
+func (l load) footprint(f *state.File, r *state.Region) int64 {
+	held := f.In(r)
+	switch len(l.want) {
+	case 0:
+		return min(held.Bytes(f)+int64(l.share*float64(f.Size)), f.Size)
+	case 1:
+		return min(held.Bytes(f)+held.Lack(f, l.want[0]), f.Size)
+	}
+	return held.With(f, l.want).Bytes(f)
+}
+
+// roomFor reports whether r can hold a load, with what it has of those files, beside all that ranks keep or higher.
+func (p *Stager) roomFor(r *state.Region, l load, keep spec.Rank) bool {
+	return p.within(r, l, keep, func(c *state.Cache, _ int64) int64 { return c.Spare(keep) })
+}
+
+func (p *Stager) within(r *state.Region, l load, keep spec.Rank, room roomOf) bool {
 	uncounted := func(f *state.File) int64 {
-		if st := f.Find(r); st != nil && st.Transfer != nil {
+		if f.Transfer(r) != nil {
 			return 0
 		}
-		var counted uint64
+		var counted int64
 		for _, h := range f.Held {
 			if h.Cache.Region == r && h.Rank >= keep {
-				counted |= h.Parts
+				counted = max(counted, h.Bytes(f))
 			}
 		}
-		return footprint(f, r, share) - f.Bytes(counted)
+		return l.footprint(f, r) - counted
 	}
-	bytes += int64(len(inputs)) * state.FileOverhead
-	return !slices.ContainsFunc(r.Caches, func(c *state.Cache) bool { return room(c, 0) < bytes }) || p.holds(r, inputs, uncounted, room)
+	bytes := l.bytes + int64(len(l.inputs))*state.FileOverhead
+	return !slices.ContainsFunc(r.Caches, func(c *state.Cache) bool { return room(c, 0) < bytes }) || p.holds(r, l.inputs, uncounted, room)
 }
 
 // Admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
 func (p *Stager) Admits(j *state.Job, r *state.Region) bool {
 	fits := !p.Planned() || r.Busy == 0 || j.Spots[r.Index].Overflows && r.HasRoom(0, spec.Pinned) ||
-		!j.Spots[r.Index].Overflows && p.within(r, j.Inputs, j.Bytes, p.appetite(j), spec.Pinned, (*state.Cache).Unpinned)
+		!j.Spots[r.Index].Overflows && p.within(r, loadOf(j, p.appetite(j)), spec.Pinned, (*state.Cache).Unpinned)
 	r.Refused = r.Refused || !fits
 	return fits
 }
 
-// setAside takes room for the share of f that a job which starts in r will fetch as it runs.
-func (p *Stager) setAside(f *state.File, r *state.Region, share float64) {
-	if len(r.Caches) == 0 || !f.Lacks(r) {
+// setAside takes room for what a job which starts in r will fetch of f as it runs.
+func (p *Stager) setAside(f *state.File, r *state.Region, l load) {
+	held := f.In(r)
+	if len(r.Caches) == 0 || !f.Lacks(r, nil) || held.Meets(l.want) {
 		return
 	}
-	st, missing := f.Stake(r), f.Bytes(^f.Parts(r))
+	st, missing := f.Stake(r), held.Lack(f, nil)
 	if st.Cache == nil { // it must hear now: a sparse read may never bring enough of f to be told of
 		st.Cache = p.owner(f, r)
 		r.Orders.Ranks = append(r.Orders.Ranks, spec.Ranked{Cache: st.Cache.Name, File: f.ID, Rank: spec.Pinned})
 	}
-	st.Feed(min(int64(share*float64(f.Size)), missing-st.Fed))
+	st.Feed(min(l.footprint(f, r)-held.Bytes(f), missing-st.Fed))
 }
 
 // giveBack undoes setAside, once no job that runs in r needs f kept.
@@ -114,5 +133,5 @@ func mayOverflow(j *state.Job, r *state.Region) bool {
 func (p *Stager) overflows(j *state.Job, r *state.Region) bool {
 	most := func(c *state.Cache, _ int64) int64 { return int64(largestJob * float64(c.Capacity)) }
 	return len(r.Caches) > 0 && mayOverflow(j, r) &&
-		!p.holds(r, j.Inputs, func(f *state.File) int64 { return footprint(f, r, p.Ratio(j)) }, most)
+		!p.holds(r, j.Inputs, func(f *state.File) int64 { return loadOf(j, p.Ratio(j)).footprint(f, r) }, most)
 }

@@ -3,7 +3,6 @@ package staging
 import (
 	"slices"
 
-	"example.org/tess/internal/control/schedule/spec"
 	"example.org/tess/internal/control/schedule/state"
 )
 
@@ -34,9 +33,9 @@ func (p *Stager) wayOut(r *state.Region) *state.Source {
 }
 
 // listing returns the source under which f is listed, so that a busy one hides no file that another could send.
-func (p *Stager) listing(f *state.File) *state.Source {
+func (p *Stager) listing(f *state.File, want state.Want) *state.Source {
 	for _, h := range f.Held {
-		if h.Parts == spec.Whole {
+		if h.Meets(want) {
 			return p.wayOut(h.Cache.Region)
 		}
 	}
@@ -75,7 +74,7 @@ const leastSpare = 0.4
 
 // supplier returns the source that should send f to r fastest now, or nil if none has room for a file of that value.
 // An origin with a cap comes last, since only it has the first copies. One with none is preferred, since a region's way out also carries its outputs.
-func (p *Stager) supplier(f *state.File, r *state.Region, value float64) (best *state.Source) {
+func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value float64) (best *state.Source) {
 	var most float64
 	consider := func(o *state.Source, preference float64) {
 		pace := p.pace(o, r)
@@ -88,7 +87,7 @@ func (p *Stager) supplier(f *state.File, r *state.Region, value float64) (best *
 	}
 	origin, others := p.originOf(f), false
 	for _, h := range f.Held {
-		if h.Parts == spec.Whole && h.Cache.Region != r {
+		if h.Meets(want) && h.Cache.Region != r {
 			o := p.wayOut(h.Cache.Region)
 			if p.egress(o) > leastSpare*o.Region.Top() || givesUpOn(r, origin) || f.Evicted(r) != 0 && !p.thrifty(r) {
 				others = others || !givesUpOn(r, o)
@@ -136,12 +135,12 @@ func orderedFrom(r *state.Region, o *state.Source) (bytes float64) {
 	return bytes
 }
 
-// copyable reports whether r would now be sent f by another region.
-func (p *Stager) copyable(f *state.File, r *state.Region) bool {
-	if !f.Copied() {
+// copyable reports whether another region would now send what t is for.
+func (p *Stager) copyable(t *state.Transfer) bool {
+	if !t.File.Copied(t.Want) {
 		return false
 	}
-	o := p.supplier(f, r, r.Marginal)
+	o := p.supplier(t.File, t.Want, t.Region, t.Region.Marginal)
 	return o != nil && o.Region != nil
 }
 

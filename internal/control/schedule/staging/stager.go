@@ -65,30 +65,28 @@ func (p *Stager) Ended(j *state.Job, r *state.Region) {
 	p.Unpin(j, r)
 }
 
-// Warmed takes word that what r holds of f has changed from some parts.
-func (p *Stager) Warmed(f *state.File, r *state.Region, before uint64) {
+// Warmed takes word that what r holds of f has changed.
+func (p *Stager) Warmed(f *state.File, r *state.Region, before state.Blocks) {
 	p.activate(f)
-	st, now := f.Find(r), f.Parts(r)
+	st, now := f.Find(r), f.In(r)
 	if least := st.Least(); least > 0 {
 		p.promote(f, r, least)
 	} else if len(f.Readers) > 0 { // it must be ranked, or another copy in its place
 		p.rerank(f)
 	}
-	if before&^now != 0 {
-		p.evicted(f, r, before&^now)
-	} else if st != nil && now != before && (st.Transfer == nil && st.Runs > 0 || st.Transfer != nil && st.Transfer.From.Region == nil) {
-		p.Enter(f, r, now&^before)
+	if was, is := before.Extent(f), now.Extent(f); before.Parts&^now.Parts != 0 || now.Bytes(f) < before.Bytes(f) {
+		p.evicted(f, r, was&^is)
+	} else if st != nil && is != was && (st.Transfer == nil && st.Runs > 0 || st.Transfer != nil && st.Transfer.From.Region == nil) {
+		p.Enter(f, r, is&^was)
 	}
-	switch change := f.Bytes(^now) - f.Bytes(^before); {
-	case change == 0:
-	case st != nil && st.Transfer != nil:
-		p.progress(st.Transfer, -change)
-	default:
-		if st != nil && change < 0 {
-			st.Feed(max(change, -st.Fed))
-		}
-		p.relack(f, r, change)
+	if t := f.Transfer(r); t != nil {
+		p.progress(t, before, now)
+		return
 	}
+	if landed := before.Lack(f, nil) - now.Lack(f, nil); st != nil && landed > 0 {
+		st.Feed(-min(landed, st.Fed))
+	}
+	p.relack(f, r, before)
 }
 
 func (p *Stager) activate(f *state.File) {

@@ -7,8 +7,8 @@ import (
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// Some jobs are better fed as they read than staged for: those that stream a small part of each file,
-// and those whose inputs would not fit in the caches. They are let into one region without being ready,
+// Some jobs are better fed as they read than staged for: those that stream a small part of each file, if it is not known
+// which, and those whose inputs would not fit in the caches. They are let into one region without being ready,
 // as far as the misses that they are measured to cause fit in a share of its link.
 
 // sparse is the share of its inputs' bytes that a job may fetch and still be worth feeding that way.
@@ -17,12 +17,12 @@ const sparse = 0.6
 // rounding is the bytes that caches fetch for each that is read, since they take whole blocks, and a little ahead.
 const rounding = 1.5
 
-// Ratio returns the share of what a region lacks that j would fetch, or 1 if its files should be staged whole.
+// Ratio returns the share of what a region lacks that j would fetch, or 1 if all that should be staged.
 func (p *Stager) Ratio(j *state.Job) float64 {
 	const unseen = 0.3 // a task that has not been seen yet gets the benefit of the doubt
 	t, ratio := &j.Task.Appetite, unseen
 	switch {
-	case !j.Task.Streams, j.Starved:
+	case !j.Task.Streams, j.Starved, j.Columns != nil:
 		return 1
 	case t.Lacked > 0:
 		ratio = max(t.Missed/t.Lacked, min(t.Read/(t.Of+1), sparse)/2)
@@ -74,7 +74,7 @@ func (p *Stager) considerStreaming(j *state.Job) {
 			continue
 		case overflows && !mayPassAnother(r):
 			continue
-		case !overflows && (staged && r.Tight() && !j.Express || !p.roomFor(r, j.Inputs, j.Bytes, ratio, p.untouchable(r, j.Express))):
+		case !overflows && (staged && r.Tight() && !j.Express || !p.roomFor(r, loadOf(j, ratio), p.untouchable(r, j.Express))):
 			continue
 		}
 		value := (float64(p.Plan.Gains(j.Group)[i]) + 1e-9) * p.worth(j) / lack
@@ -136,7 +136,7 @@ func (p *Stager) appetite(j *state.Job) float64 {
 func (p *Stager) stagedAnyway(j *state.Job) bool {
 	f := j.Inputs[0].File
 	for i := 0; i < len(f.Readers); i += f.Sample() {
-		if other := f.Readers[i].Job; p.Ratio(other) == 1 && other != j {
+		if other := f.Readers[i].Job; p.Ratio(other) == 1 && other.Columns == nil && other != j {
 			return true
 		}
 	}

@@ -8,23 +8,31 @@ import (
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// order has r fetch what it lacks of f.
-func (p *Stager) order(f *state.File, r *state.Region, from *state.Source) {
-	parts := ^f.Parts(r)
-	t := &state.Transfer{File: f, Region: r, Cache: p.owner(f, r), From: from, Left: f.Bytes(parts), Moved: p.Now}
+// order has r fetch what it lacks of what is wanted of f.
+func (p *Stager) order(f *state.File, want state.Want, r *state.Region, from *state.Source) {
+	held := f.In(r)
+	t := &state.Transfer{File: f, Region: r, Cache: p.owner(f, r), From: from, Goal: held.With(f, want), Moved: p.Now}
+	if !t.Goal.Covers(nil) {
+		t.Want = want
+	}
+	t.Bytes = max(held.Lack(f, nil)-t.Goal.Lack(f, nil), 1)
+	t.Left = t.Bytes
 	st := f.Stake(r)
 	st.Transfer, f.Staged = t, true
 	st.Feed(-st.Fed)
 	enlist(t, 1)
 	t.Cache.Ordered, r.Unblocked = t.Cache.Ordered+t.Left, p.Now
 	p.promote(f, r, spec.NeededSoon)
-	order := spec.Stage{File: f.ID, Parts: parts}
+	order := spec.Stage{File: f.ID, Parts: ^held.Parts}
+	for _, s := range t.Want {
+		order.Selections = append(order.Selections, s.Columns)
+	}
 	if from.Region != nil {
 		order.From = from.Name
 		p.promote(f, from.Region, spec.NeededSoon)
 	}
 	r.Orders.Stage = append(r.Orders.Stage, order)
-	p.relack(f, r, -t.Left)
+	p.relack(f, r, held)
 	p.proposeNeighbours(f, r)
 }
 
@@ -54,19 +62,30 @@ func (p *Stager) setState(t *state.Transfer, stuck bool, delayed *state.User) {
 	}
 }
 
-// progress notes that some bytes of a transfer have landed, or, if they are negative, have been lost again.
-func (p *Stager) progress(t *state.Transfer, bytes int64) {
-	r := t.Region
+// progress notes that some bytes of a transfer have landed, or have been lost again.
+func (p *Stager) progress(t *state.Transfer, before, now state.Blocks) {
+	f, r, left := t.File, t.Region, int64(0)
+	landed, filled, lost := before.Lack(f, nil)-now.Lack(f, nil), now.Meets(t.Want), !now.Keeps(before)
+	if landed == 0 && !filled && !lost {
+		return
+	}
+	if !filled { // columns may be larger than was thought
+		left = max(now.Lack(f, nil)-t.Goal.Lack(f, nil), t.Bytes/128, 1)
+	}
 	p.Meter(r, 0)
 	p.setState(t, false, nil)
-	t.Left, t.Moved = t.Left-bytes, p.Now
-	r.Ordered, t.Cache.Ordered = r.Ordered-bytes, t.Cache.Ordered-bytes
-	r.Path(t.From).Sent += float64(max(bytes, 0))
-	if bytes < 0 { // the order does not cover them
+	r.Ordered, t.Cache.Ordered = r.Ordered+left-t.Left, t.Cache.Ordered+left-t.Left
+	t.Left, t.Moved = left, p.Now
+	r.Path(t.From).Sent += float64(max(landed, 0))
+	switch {
+	case filled:
 		p.cancel(t)
-	} else if t.Left == 0 {
+		p.rerank(f)
+		if !now.Covers(nil) { // other readers may want more of it
+			p.propose(f, r)
+		}
+	case lost || landed < 0: // the order does not cover them
 		p.cancel(t)
-		p.rerank(t.File)
 	}
 }
 
@@ -75,9 +94,7 @@ func (p *Stager) cancel(t *state.Transfer) {
 	enlist(t, -1)
 	t.Cache.Ordered -= t.Left
 	t.File.Stake(t.Region).Transfer = nil
-	if t.Left > 0 {
-		p.relack(t.File, t.Region, t.Left)
-	}
+	p.relack(t.File, t.Region, t.Goal)
 }
 
 func (p *Stager) withdraw(t *state.Transfer) {
@@ -91,7 +108,9 @@ func (p *Stager) watch(r *state.Region) {
 	patience := func(t *state.Transfer) float64 {
 		return 3*p.lookahead(r) + float64(r.Backlog()+t.File.Size/32)/r.Top()
 	}
-	unwanted := func(t *state.Transfer) bool { return len(t.File.Readers) == 0 && t.Left == t.File.Size }
+	unwanted := func(t *state.Transfer) bool {
+		return len(t.File.Readers) == 0 && t.File.In(r).Empty()
+	}
 	var newest float64
 	for i := 0; i < len(r.Transfers); i++ {
 		t := r.Transfers[i]
@@ -109,7 +128,7 @@ func (p *Stager) watch(r *state.Region) {
 	}
 	r.WatchAt = p.Now + p.lookahead(r)/4
 	for _, t := range slices.Clone(r.Stalled) {
-		if unwanted(t) || t.Delayed == nil && p.Now-t.Moved > 10*max(p.Config.Lease, patience(t)) || t.From.Region == nil && p.copyable(t.File, r) {
+		if unwanted(t) || t.Delayed == nil && p.Now-t.Moved > 10*max(p.Config.Lease, patience(t)) || t.From.Region == nil && p.copyable(t) {
 			p.withdraw(t)
 		}
 	}
@@ -119,8 +138,8 @@ func (p *Stager) watch(r *state.Region) {
 const maxDelayed = 1000
 
 // orderable reports whether f may be asked for, given how many files its first reader's user awaits from slow archives.
-func (p *Stager) orderable(f *state.File) bool {
-	return len(f.Readers) == 0 || f.Readers[0].Job.Task.Owner.Delayed < maxDelayed || f.Copied()
+func (p *Stager) orderable(f *state.File, want state.Want) bool {
+	return len(f.Readers) == 0 || f.Readers[0].Job.Task.Owner.Delayed < maxDelayed || f.Copied(want)
 }
 
 // SetDelayed takes the files that c has asked for, and whose archive has yet to begin sending.

@@ -7,19 +7,6 @@ import (
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// A tally is a file's value to one region, while its readers are being added up.
-type tally struct {
-	whole, sparse float64 // the gains per byte of readers that need all of it, and of those that could do with a part
-	sparseShare   float64 // how many times the latter would fetch it
-}
-
-func (t tally) value(f *state.File) float64 {
-	if t.whole > 0 || t.sparseShare > 2 {
-		return (t.whole + t.sparse) * float64(f.Sample())
-	}
-	return 0
-}
-
 // outrankedBy is how many times less a job counts while its user has a waiting one of higher priority.
 const outrankedBy = 8
 
@@ -51,7 +38,10 @@ func (p *Stager) impatience(j *state.Job) float64 {
 // A reader spreads its gain over all that it lacks there, so a file is worth more the nearer it brings jobs to being
 // ready, and staging grows along a dataset.
 func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
-	p.tallies = append(p.tallies[:0], make([]tally, len(regions))...)
+	p.tallies = slices.Grow(p.tallies[:0], len(regions))[:len(regions)]
+	for k := range p.tallies {
+		p.tallies[k] = tally{claims: p.tallies[k].claims[:0], scale: float64(f.Sample())}
+	}
 	step := f.Sample()
 	for i := 0; i < len(f.Readers); i += step {
 		j := f.Readers[i].Job
@@ -80,30 +70,26 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			if gain == 0 || lack == 0 || sp.Overflows || wait*r.Top() <= lack || dueElsewhere(j, r) {
 				continue
 			}
-			t, held := &p.tallies[k], 1-lack/float64(j.Bytes)
+			t, held := &p.tallies[k], 1-lack/float64(j.Wants)
 			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
 			if j.Home == nil {
 				gain = (gain + p.impatience(j)) * p.nearness(j, r)
 			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
-			if ratio < 1 {
-				t.sparse, t.sparseShare = t.sparse+v, t.sparseShare+ratio*float64(step)
-			} else {
-				t.whole += v
-			}
+			t.add(j.Columns, v, ratio, step)
 		}
 	}
 	if len(f.Held) == 0 && len(f.Readers) > 0 && f.Readers[0].Job.Task.Owner.Delayed > 0 {
 		for k := range p.tallies { // it is likely to be delayed too, so anything else goes first
-			p.tallies[k].whole *= 1e-6
+			p.tallies[k].scale *= 1e-6
 		}
 	}
 	return p.tallies
 }
 
-// value is what a byte of f is worth to r.
-func (p *Stager) value(f *state.File, r *state.Region) float64 {
-	return p.tally(f, p.Regions[r.Index:r.Index+1])[0].value(f)
+// choose returns the order for f that is worth most to r for each byte.
+func (p *Stager) choose(f *state.File, r *state.Region) choice {
+	return p.tally(f, p.Regions[r.Index:r.Index+1])[0].choose(f, r)
 }
 
 // appraise offers f to each link that lacks it.
@@ -114,7 +100,7 @@ func (p *Stager) appraise(f *state.File) {
 	var few [16]*state.Region
 	lacking := few[:0]
 	for _, r := range p.Regions {
-		if r.Capacity() > 0 && f.Lacks(r) {
+		if r.Capacity() > 0 && f.Lacks(r, nil) {
 			lacking = append(lacking, r)
 		}
 	}
@@ -126,8 +112,8 @@ func (p *Stager) propose(f *state.File, regions ...*state.Region) {
 		return
 	}
 	for k, t := range p.tally(f, regions) {
-		if v := t.value(f); v > 0 {
-			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f})
+		if c := t.choose(f, regions[k]); c.Value > 0 {
+			regions[k].Path(p.listing(f, c.want)).Candidates.Add(c.Candidate)
 		}
 	}
 }
@@ -140,7 +126,7 @@ func (p *Stager) proposeNeighbours(f *state.File, r *state.Region) {
 	for i := 0; i < len(f.Readers); i += f.Sample() {
 		j, at := f.Readers[i].Job, int(f.Readers[i].Input)
 		for _, in := range j.Inputs[max(0, at-most):min(len(j.Inputs), at+most)] {
-			if next := in.File; next.Stamp != p.stamp && valued < most && next.Lacks(r) {
+			if next := in.File; next.Stamp != p.stamp && valued < most && next.Lacks(r, j.Columns) {
 				next.Stamp = p.stamp
 				valued++
 				p.propose(next, r)
@@ -150,17 +136,21 @@ func (p *Stager) proposeNeighbours(f *state.File, r *state.Region) {
 }
 
 // best returns the list's most valuable file at its present value, and leaves it at the head.
-func (p *Stager) best(l *state.Candidates, r *state.Region) (state.Candidate, bool) {
+func (p *Stager) best(l *state.Candidates, r *state.Region) (choice, bool) {
 	for len(l.Files) > 0 {
 		w := &l.Files[0]
-		now := 0.0
-		if w.File.Lacks(r) && p.orderable(w.File) {
-			now = p.value(w.File, r)
+		var c choice
+		if w.File.Lacks(r, nil) {
+			c = p.choose(w.File, r)
+		}
+		now := c.Value
+		if !p.orderable(w.File, c.want) {
+			now = 0
 		}
 		if now >= w.Value*0.95 {
 			// The files that set the floor may have been ordered since, and the next best must be able to get in.
 			w.Value, l.Floor = now, min(l.Floor, now/3)
-			return *w, true
+			return c, true
 		}
 		w.Value = now
 		if now > 0 {
@@ -170,28 +160,28 @@ func (p *Stager) best(l *state.Candidates, r *state.Region) (state.Candidate, bo
 		}
 	}
 	l.Floor = 0
-	return state.Candidate{}, false
+	return choice{}, false
 }
 
 // tried is how many of a list's best files are tried for room.
 const tried = 6
 
 // bestThatFits returns the best of the list's first few files that r has room for, and the best that it has not.
-func (p *Stager) bestThatFits(l *state.Candidates, r *state.Region) (fit, unfit state.Candidate) {
-	var passed []state.Candidate
+func (p *Stager) bestThatFits(l *state.Candidates, r *state.Region) (fit, unfit choice) {
+	var passed []choice
 	for len(passed) < tried {
 		w, ok := p.best(l, r)
-		if !ok || p.roomFor(r, []state.Input{{File: w.File}}, w.File.Size, 1, p.protected(r)) {
+		if !ok || p.roomFor(r, load{[]state.Input{{File: w.File}}, w.File.Size, w.want, 1}, p.protected(r)) {
 			fit = w
 			break
 		}
-		if !slices.ContainsFunc(passed, func(o state.Candidate) bool { return o.File == w.File }) {
+		if !slices.ContainsFunc(passed, func(o choice) bool { return o.File == w.File }) {
 			passed = append(passed, w)
 		}
 		heap.Pop(l)
 	}
 	for _, w := range passed {
-		heap.Push(l, w)
+		heap.Push(l, w.Candidate)
 	}
 	if len(passed) > 0 {
 		unfit = passed[0]

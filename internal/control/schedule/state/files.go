@@ -36,8 +36,8 @@ type File struct {
 // A holding is what one cache has of a file.
 type Holding struct {
 	Cache *Cache
-	Parts uint64
-	Rank  spec.Rank // as the cache was last told
+	Blocks
+	Rank spec.Rank // as the cache was last told
 }
 
 // Reader and input point at each other, so that a job leaves a popular file's list in constant time.
@@ -70,14 +70,30 @@ func (s *Grid) Forget(f *File) {
 	}
 }
 
-// Parts returns the 64ths of f that r holds.
-func (f *File) Parts(r *Region) (parts uint64) {
-	for _, h := range f.Held {
-		if h.Cache.Region == r {
-			parts |= h.Parts
+// In returns the blocks of f that r holds.
+func (f *File) In(r *Region) (held Blocks) {
+	for i := range f.Held {
+		if h := &f.Held[i]; h.Cache.Region == r {
+			held = held.union(h.Blocks)
 		}
 	}
-	return parts
+	return held
+}
+
+// Promised returns the blocks of f that r holds or has ordered.
+func (f *File) Promised(r *Region) Blocks {
+	if t := f.Transfer(r); t != nil {
+		return t.Goal
+	}
+	return f.In(r)
+}
+
+// Transfer returns r's order for f, or nil. It has one at a time.
+func (f *File) Transfer(r *Region) *Transfer {
+	if st := f.Find(r); st != nil {
+		return st.Transfer
+	}
+	return nil
 }
 
 // Bytes returns the size of the given 64ths of f, rounded up so that no part counts as nothing.
@@ -87,11 +103,11 @@ func (f *File) Bytes(parts uint64) int64 {
 }
 
 // EachRegion calls fn once for each region that holds some of f.
-func (f *File) EachRegion(fn func(r *Region, parts uint64)) {
+func (f *File) EachRegion(fn func(r *Region, held Blocks)) {
 	for i, h := range f.Held {
 		r := h.Cache.Region
 		if !slices.ContainsFunc(f.Held[:i], func(o Holding) bool { return o.Cache.Region == r }) {
-			fn(r, f.Parts(r))
+			fn(r, f.In(r))
 		}
 	}
 }
@@ -167,10 +183,9 @@ func (f *File) Stake(r *Region) *Stake {
 	return &f.Stakes[len(f.Stakes)-1]
 }
 
-// Lacks reports whether r neither holds all of f nor has ordered it.
-func (f *File) Lacks(r *Region) bool {
-	st := f.Find(r)
-	return f.Size > 0 && f.Parts(r) != spec.Whole && (st == nil || st.Transfer == nil)
+// Lacks reports whether r could order a selection of f: it does not hold that, and has no order for the file.
+func (f *File) Lacks(r *Region, s *Selection) bool {
+	return !f.HeldIn(r, s) && f.Transfer(r) == nil
 }
 
 // maxSample is how many of a file's readers stand for all of them.
@@ -179,35 +194,47 @@ const maxSample = 32
 // Sample returns the step at which to go through f's readers.
 func (f *File) Sample() int { return len(f.Readers)/maxSample + 1 }
 
-// Copied reports whether some cache holds all of f.
-func (f *File) Copied() bool {
-	return slices.ContainsFunc(f.Held, func(h Holding) bool { return h.Parts == spec.Whole })
+// Copied reports whether some cache holds all that is wanted of f.
+func (f *File) Copied(w Want) bool {
+	return slices.ContainsFunc(f.Held, func(h Holding) bool { return h.Meets(w) })
 }
 
 // Index lists j under its inputs, and works out what each region lacks of them.
 func (s *Grid) Index(j *Job) {
 	j.Spots = make([]Spot, len(s.Regions))
-	fresh := Spot{Lack: j.Bytes, Absent: j.sized()}
-	for i := range j.Spots {
-		j.Spots[i] = fresh
-	}
 	for i := range j.Inputs {
 		f := j.Inputs[i].File
 		j.Inputs[i].Reader = int32(len(f.Readers))
 		f.Readers = append(f.Readers, Reader{j, int32(i)})
-		f.EachRegion(func(r *Region, parts uint64) {
-			j.Spots[r.Index].Lack -= f.Size - f.Bytes(^parts)
-			if parts == spec.Whole && f.Size > 0 {
+	}
+	j.Survey()
+	j.Weigh(1)
+}
+
+// Survey gives a waiting job its task's present selection, and works out what each region lacks of that.
+func (j *Job) Survey() {
+	j.Columns, j.Wants = j.Selection(), 0
+	for _, in := range j.Inputs {
+		j.Wants += Blocks{}.Lack(in.File, j.Columns)
+	}
+	sized := j.sized()
+	for i := range j.Spots {
+		j.Spots[i].Lack, j.Spots[i].Absent = j.Wants, sized
+	}
+	for _, in := range j.Inputs {
+		f := in.File
+		f.EachRegion(func(r *Region, held Blocks) {
+			j.Spots[r.Index].Lack += held.Lack(f, j.Columns) - Blocks{}.Lack(f, j.Columns)
+			if held.Covers(j.Columns) && f.Size > 0 {
 				j.Spots[r.Index].Absent--
 			}
 		})
 		for _, st := range f.Stakes {
 			if st.Transfer != nil {
-				j.Spots[st.Region.Index].Lack -= f.Bytes(^f.Parts(st.Region))
+				j.Spots[st.Region.Index].Lack += st.Transfer.Goal.Lack(f, j.Columns) - f.In(st.Region).Lack(f, j.Columns)
 			}
 		}
 	}
-	j.Weigh(1)
 }
 
 // Weigh adds j's work to the density of its inputs, or with a sign of -1 takes it off.
@@ -218,5 +245,5 @@ func (j *Job) Weigh(sign float64) {
 	}
 }
 
-// HeldIn reports whether r holds all of f.
-func (f *File) HeldIn(r *Region) bool { return f.Size == 0 || f.Parts(r) == spec.Whole }
+// HeldIn reports whether r holds all of a selection of f.
+func (f *File) HeldIn(r *Region, s *Selection) bool { return f.Size == 0 || f.In(r).Covers(s) }

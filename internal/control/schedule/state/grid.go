@@ -19,6 +19,7 @@ type Grid struct {
 	Regions []*Region
 	Caches  map[string]*Cache
 	Files   map[uint64]*File
+	Columns map[uint64]*Columns // by selection
 
 	classes   map[classKey]*Class
 	classList []*Class
@@ -66,7 +67,8 @@ type outlook struct {
 func NewGrid(source spec.Source) *Grid {
 	return &Grid{
 		Queue: source, anyone: &User{}, Caches: map[string]*Cache{}, Files: map[uint64]*File{}, classes: map[classKey]*Class{},
-		Users: map[string]*User{}, Members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
+		Columns: map[uint64]*Columns{},
+		Users:   map[string]*User{}, Members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
 	}
 }
 

@@ -18,8 +18,9 @@ type Task struct {
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
-	Short    bool // it goes before other users' long tasks
-	Begun    int  // attempts
+	Columns  *Columns // that its jobs read, if that is known
+	Short    bool     // it goes before other users' long tasks
+	Begun    int      // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
 }
@@ -38,14 +39,16 @@ type Appetite struct {
 
 // A job is a unit of work that waits or runs: a whole job, a piece of one, or its merge.
 type Job struct {
-	ID     spec.AttemptID
-	Serial uint64
-	Task   *Task
-	Feed   *feed
-	Class  *Class
-	Need   Size
-	Inputs []Input
-	Bytes  int64
+	ID      spec.AttemptID
+	Serial  uint64
+	Task    *Task
+	Feed    *feed
+	Class   *Class
+	Need    Size
+	Inputs  []Input
+	Bytes   int64      // of their files
+	Columns *Selection // that it is staged for
+	Wants   int64      // the bytes of that, while it waits
 	Steps
 
 	Features forecast.Job // of the whole job

@@ -36,7 +36,7 @@ func (l *ledger) Total() sums {
 }
 
 // Evicted returns the parts of f that r lacks, and has had from an origin.
-func (f *File) Evicted(r *Region) uint64 { return r.Ledger.Had(f) &^ f.Parts(r) }
+func (f *File) Evicted(r *Region) uint64 { return r.Ledger.Had(f) &^ f.In(r).Extent(f) }
 
 // Enter notes that parts of f have come from an origin.
 func (s *Grid) Enter(f *File, r *Region, parts uint64) {

@@ -60,16 +60,18 @@ func (l *link) Path(o *Source) *Path {
 	return &l.Paths[o.Index]
 }
 
-// A transfer is a file that is on order.
+// A transfer is some blocks of a file that are on order.
 type Transfer struct {
-	File    *File
-	Region  *Region
-	Cache   *Cache // that it is counted against
-	From    *Source
-	Left    int64
-	Moved   float64 // when it was ordered, or last made progress
-	Stuck   bool    // it has made none for a long time
-	Delayed *User   // its archive has yet to send it, as from tape, and it counts against this reader
+	File        *File
+	Region      *Region
+	Cache       *Cache // that it is counted against
+	From        *Source
+	Want        Want
+	Goal        Blocks  // what the region will then hold
+	Bytes, Left int64   // that were expected at first, and that still are
+	Moved       float64 // when it was ordered, or last made progress
+	Stuck       bool    // it has made none for a long time
+	Delayed     *User   // its archive has yet to send it, as from tape, and it counts against this reader
 }
 
 // unknownRate is assumed of a link with no cap until it has been measured.

@@ -53,7 +53,7 @@ func (s *Grid) Region(name string) *Region {
 	r.Limit, r.metered = s.Config.Links[name], s.Now
 	s.Regions, s.Plan.Regions = append(s.Regions, r), append(s.Plan.Regions, balance.Region{})
 	for _, j := range s.Window {
-		j.Spots = append(j.Spots, Spot{Lack: j.Bytes, Absent: j.sized()})
+		j.Spots = append(j.Spots, Spot{Lack: j.Wants, Absent: j.sized()})
 	}
 	return r
 }

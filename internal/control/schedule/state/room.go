@@ -47,7 +47,7 @@ const FileOverhead = 2 << 10
 // Count adds a holding of f to its cache's account, or with a sign of -1 takes it off.
 func (h *Holding) Count(f *File, sign int64) {
 	if h.Rank >= spec.Wanted {
-		h.Cache.Ranked[h.Rank] += sign * (f.Bytes(h.Parts) + FileOverhead)
+		h.Cache.Ranked[h.Rank] += sign * (h.Bytes(f) + FileOverhead)
 	}
 }
 

@@ -95,7 +95,7 @@ func (j *Job) HeldRun(r *Region) (first, end uint32) {
 	stride := j.Stride()
 	for at := 0; at < len(j.Inputs); at++ {
 		from := at
-		for at < len(j.Inputs) && j.Inputs[at].File.HeldIn(r) {
+		for at < len(j.Inputs) && j.Inputs[at].File.HeldIn(r, j.Columns) {
 			at++
 		}
 		if at == from {
