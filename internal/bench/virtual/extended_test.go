@@ -144,7 +144,7 @@ func TestOneScarceThingSetsTheNight(t *testing.T) {
 	slowLink := func(s *night) { s.Regions[0].LinkBytesPerS = 2e7 }
 	skims := func(s *night) {
 		slowLink(s)
-		s.RegionalStores = []scenario.Store{{Name: "a", Site: "s"}, {Name: "b", Site: "t"}}
+		s.RegionalStores = []scenario.Store{{Name: "a", Site: "s"}, {Name: "b", Site: "s"}}
 		eachJob(s, func(j *scenario.Job) { j.Inputs, j.OutputBytes, j.Deliver = nil, 1e7, true })
 	}
 	for name, c := range map[string]struct {
@@ -191,14 +191,19 @@ func TestOneScarceThingSetsTheNight(t *testing.T) {
 			slowLink(s)
 			happen(s, 10, scenario.Kill, scenario.KindControl, scenario.Leader, 0, 0)
 		}, finishS: 101},
-		"outputs":             {change: skims, finishS: 100},
-		"outputs kept nearby": {change: skims, Options: Options{Product: Product{NearStores: true}}, finishS: 10, deliverS: 100},
+		"outputs": {change: skims, finishS: 100},
+		"outputs kept nearby": {change: func(s *night) {
+			skims(s)
+			s.RegionalStores[1].Site = "t"
+		}, finishS: 10, deliverS: 100},
 		"two dead stores": {change: func(s *night) {
 			happen(s, 0, scenario.Pause, scenario.KindStore, scenario.StoreName(0), 50, 0)
 			happen(s, 0, scenario.Kill, scenario.KindStore, scenario.StoreName(1), 0, 0)
 		}, finishS: 50},
 		"outputs that die with their pilots": {change: func(s *night) {
 			skims(s)
+			s.Jobs = s.Jobs[:len(s.Pilots)]
+			eachJob(s, func(j *scenario.Job) { j.Cores, j.OutputBytes = 4, 2e8 })
 			happen(s, 50, scenario.Kill, scenario.KindSite, "s", 0, 0)
 		}, finishS: 125}, // a quarter of the bytes had crossed in vain
 		"slow machines": {change: func(s *night) {
@@ -271,7 +276,7 @@ func TestNoNightBeatsItsBoundEvenWithOracles(t *testing.T) {
 			}
 			play(t, s, Options{Policy: schedule.Policies()[random.IntN(3)]})
 			eachJob(s, func(j *scenario.Job) { j.EstimateS = j.ComputeS })
-			r := play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1, NearStores: true}, oracle: foresee()})
+			r := play(t, s, Options{Latency: 1e-9, Product: Product{BlockBytes: 1}, oracle: foresee()})
 			if tight, err := bound.Tight(s); err != nil || r.FinishS < tight {
 				t.Errorf("it took %.1f s, and the tight bound is %.1f: %v", r.FinishS, tight, err)
 			}

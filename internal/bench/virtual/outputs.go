@@ -8,9 +8,12 @@ type store struct {
 	intake *pipe
 }
 
-// upload sends a finished job's output to two stores, and commits it once they have it. Until then it is lost with its pilot.
+// upload sends a finished job's output to two stores, if its turn has come, and commits it once they have it. Until then it is lost with its pilot.
 func (w *world) upload(a *attempt) {
 	p, r := a.pilot, a.pilot.region
+	if first := p.uploads[0]; a.flow != nil || a != first && !skipsQueue(w.Output(a.job.Job), w.Output(first.job.Job)) {
+		return
+	}
 	stores, central := w.keepers(a)
 	if len(stores) < 2 {
 		w.after(w.lease/4, func() {
@@ -35,6 +38,9 @@ func (w *world) upload(a *attempt) {
 				pour(bytes, func() { w.undelivered, w.delivered = w.undelivered-1, w.now }, r.out)
 			}
 		})
+		if len(p.uploads) > 0 {
+			w.upload(p.uploads[0])
+		}
 	}
 	if a.flow = pour(bytes, stored, p.site.out, link, stores[0].intake, stores[1].intake); a.flow == nil {
 		stored()

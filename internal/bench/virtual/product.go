@@ -20,9 +20,6 @@ import (
 type Product struct {
 	// BlockBytes is the unit in which columns are fetched and served, in place of content.BlockSize.
 	BlockBytes int64
-	// NearStores commits an output on its region's stores, if two sites there have one, and delivers it afterwards.
-	// It is off because tess uploads only to central stores. journal/heavy-night.md has what it gains.
-	NearStores bool
 }
 
 func (p Product) blocks() blocks { return blocks(max(1, cmp.Or(p.BlockBytes, content.BlockSize))) }
@@ -96,20 +93,26 @@ func (w *world) planReads(a *attempt) (reads []read) {
 	return reads
 }
 
-// keepers returns the two stores for an output, or fewer while fewer are up, and whether they are central.
-// They are, whatever stores its region has.
+// keepers returns the two stores for an output, or fewer while fewer are up, and whether one of them is central.
+// They are at two sites of its region if they can be, or else at one and the centre.
 func (w *world) keepers(a *attempt) (stores []*store, central bool) {
-	up := func(all []*store) []*store {
-		return slices.DeleteFunc(slices.Clone(all), func(s *store) bool { return !s.reachable() })
-	}
-	if near := up(a.pilot.region.stores); w.NearStores && len(near) > 1 {
-		if other := slices.IndexFunc(near, func(s *store) bool { return s.site != near[0].site }); other > 0 {
-			return []*store{near[0], near[other]}, false
+	for _, all := range [][]*store{a.pilot.region.stores, w.central} {
+		for _, s := range content.Rendezvous(a.id.Task<<32|uint64(a.id.Job), all, func(s *store) (string, int64) { return s.name, 1 }) {
+			if s.reachable() && (len(stores) == 0 || len(stores) == 1 && (s.site == "" || s.site != stores[0].site)) {
+				stores, central = append(stores, s), s.site == ""
+			}
 		}
 	}
-	stores = content.Rendezvous(a.id.Task<<32|uint64(a.id.Job), up(w.central), func(s *store) (string, int64) { return s.name, 1 })
-	return stores[:min(len(stores), 2)], true
+	return stores, central
 }
+
+// keeps reports whether r has stores at two sites.
+func (r *region) keeps() bool {
+	return slices.ContainsFunc(r.stores, func(s *store) bool { return s.site != r.stores[0].site })
+}
+
+// skipsQueue reports whether a pilot sends an output beside one that is under way. Others go one after another.
+func skipsQueue(bytes, underWay int64) bool { return bytes <= 64<<10 || bytes < underWay/16 }
 
 // judge has the leader's retry policy take an attempt that has ended unfinished, and reports whether its job may run again.
 func (w *world) judge(a *attempt, cause api.Cause) bool {
