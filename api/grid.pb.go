@@ -285,6 +285,7 @@ type Layout struct {
 	Groups        []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	Login         *Provider              `protobuf:"bytes,6,opt,name=login,proto3" json:"login,omitempty"`
+	Destinations  []*Destination         `protobuf:"bytes,270,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +358,13 @@ func (x *Layout) GetSettings() *Settings {
 func (x *Layout) GetLogin() *Provider {
 	if x != nil {
 		return x.Login
+	}
+	return nil
+}
+
+func (x *Layout) GetDestinations() []*Destination {
+	if x != nil {
+		return x.Destinations
 	}
 	return nil
 }
@@ -521,6 +529,7 @@ type Group struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Weight        float64                `protobuf:"fixed64,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	QuotaBytes    int64                  `protobuf:"varint,270,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"` // for the outputs of those whose first group it is; 0 is no limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +578,13 @@ func (x *Group) GetWeight() float64 {
 	return 0
 }
 
+func (x *Group) GetQuotaBytes() int64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
 type Settings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	LeaseS            float64                `protobuf:"fixed64,1,opt,name=lease_s,json=leaseS,proto3" json:"lease_s,omitempty"`                                     // 60 s; the grid's other short timers derive from it
@@ -582,6 +598,7 @@ type Settings struct {
 	MaxOutputBytes    int64                  `protobuf:"varint,9,opt,name=max_output_bytes,json=maxOutputBytes,proto3" json:"max_output_bytes,omitempty"`            // per job; 100 GB
 	MaxLogBytes       int64                  `protobuf:"varint,10,opt,name=max_log_bytes,json=maxLogBytes,proto3" json:"max_log_bytes,omitempty"`                    // per stream; 10 MB
 	Copies            uint32                 `protobuf:"varint,20,opt,name=copies,proto3" json:"copies,omitempty"`                                                   // of each object on the stores; 0 is 2
+	KeepOutputsS      float64                `protobuf:"fixed64,270,opt,name=keep_outputs_s,json=keepOutputsS,proto3" json:"keep_outputs_s,omitempty"`               // Keeping.keep_s of new tasks that state none; 0 is never
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -689,6 +706,13 @@ func (x *Settings) GetMaxLogBytes() int64 {
 func (x *Settings) GetCopies() uint32 {
 	if x != nil {
 		return x.Copies
+	}
+	return 0
+}
+
+func (x *Settings) GetKeepOutputsS() float64 {
+	if x != nil {
+		return x.KeepOutputsS
 	}
 	return 0
 }
@@ -1273,6 +1297,7 @@ type NodeStatus struct {
 	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"`                                                                      // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
 	SavesIncarnation     string                 `protobuf:"bytes,51,opt,name=saves_incarnation,json=savesIncarnation,proto3" json:"saves_incarnation,omitempty"`                                                              // of a cache or store: new at each start
 	SavesRestOn          map[string]string      `protobuf:"bytes,52,rep,name=saves_rest_on,json=savesRestOn,proto3" json:"saves_rest_on,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the peers that may have the second copies of its saves and parts, with the saves_incarnation that it knows of each
+	Delivers             bool                   `protobuf:"varint,270,opt,name=delivers,proto3" json:"delivers,omitempty"`                                                                                                    // a store that can copy objects to destinations, and read them from there
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1396,6 +1421,13 @@ func (x *NodeStatus) GetSavesRestOn() map[string]string {
 		return x.SavesRestOn
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDelivers() bool {
+	if x != nil {
+		return x.Delivers
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -2574,7 +2606,7 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\x9a\x02\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x9a\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -2593,14 +2625,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\x88\x02\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\xc3\x02\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
 	"\aorigins\x18\x03 \x03(\v2\x14.tess.v1.OriginLimitR\aorigins\x12&\n" +
 	"\x06groups\x18\x04 \x03(\v2\x0e.tess.v1.GroupR\x06groups\x12-\n" +
 	"\bsettings\x18\x05 \x01(\v2\x11.tess.v1.SettingsR\bsettings\x12'\n" +
-	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\"E\n" +
+	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\x129\n" +
+	"\fdestinations\x18\x8e\x02 \x03(\v2\x14.tess.v1.DestinationR\fdestinations\"E\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\"2\n" +
@@ -2609,10 +2642,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06region\x18\x02 \x01(\tR\x06region\"N\n" +
 	"\vOriginLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x12egress_bytes_per_s\x18\x02 \x01(\x01R\x0fegressBytesPerS\"3\n" +
+	"\x12egress_bytes_per_s\x18\x02 \x01(\x01R\x0fegressBytesPerS\"U\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\x8c\x03\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\x12 \n" +
+	"\vquota_bytes\x18\x8e\x02 \x01(\x03R\n" +
+	"quotaBytes\"\xb3\x03\n" +
 	"\bSettings\x12\x17\n" +
 	"\alease_s\x18\x01 \x01(\x01R\x06leaseS\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x1e\n" +
@@ -2627,7 +2662,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x10max_output_bytes\x18\t \x01(\x03R\x0emaxOutputBytes\x12\"\n" +
 	"\rmax_log_bytes\x18\n" +
 	" \x01(\x03R\vmaxLogBytes\x12\x16\n" +
-	"\x06copies\x18\x14 \x01(\rR\x06copies\"\xe1\x01\n" +
+	"\x06copies\x18\x14 \x01(\rR\x06copies\x12%\n" +
+	"\x0ekeep_outputs_s\x18\x8e\x02 \x01(\x01R\fkeepOutputsS\"\xe1\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2675,7 +2711,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xa0\x04\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xbd\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2694,7 +2730,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12%\n" +
 	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\x12+\n" +
 	"\x11saves_incarnation\x183 \x01(\tR\x10savesIncarnation\x12H\n" +
-	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x1a>\n" +
+	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x12\x1b\n" +
+	"\bdelivers\x18\x8e\x02 \x01(\bR\bdelivers\x1a>\n" +
 	"\x10SavesRestOnEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
@@ -2852,7 +2889,8 @@ var file_api_grid_proto_goTypes = []any{
 	(*RotateKeyResponse)(nil),      // 38: tess.v1.RotateKeyResponse
 	nil,                            // 39: tess.v1.NodeStatus.SavesRestOnEntry
 	(Role)(0),                      // 40: tess.v1.Role
-	(*Claims)(nil),                 // 41: tess.v1.Claims
+	(*Destination)(nil),            // 41: tess.v1.Destination
+	(*Claims)(nil),                 // 42: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
@@ -2864,55 +2902,56 @@ var file_api_grid_proto_depIdxs = []int32{
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
 	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	40, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	1,  // 10: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	40, // 11: tess.v1.Grant.role:type_name -> tess.v1.Role
-	13, // 12: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 13: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	15, // 14: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	39, // 15: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	17, // 16: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 17: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 18: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 19: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	40, // 20: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	29, // 21: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	30, // 22: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	41, // 23: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 24: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	14, // 25: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	18, // 26: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	20, // 27: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	22, // 28: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	23, // 29: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	25, // 30: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	27, // 31: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	30, // 32: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	31, // 33: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	33, // 34: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	35, // 35: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	37, // 36: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	10, // 37: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	11, // 38: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	15, // 39: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	19, // 40: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	21, // 41: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 42: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	24, // 43: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	26, // 44: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	28, // 45: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	30, // 46: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	32, // 47: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	34, // 48: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	36, // 49: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	38, // 50: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	9,  // 51: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	26, // 52: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	41, // 9: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	40, // 10: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	1,  // 11: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	40, // 12: tess.v1.Grant.role:type_name -> tess.v1.Role
+	13, // 13: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 14: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	15, // 15: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	39, // 16: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	17, // 17: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 18: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 19: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 20: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	40, // 21: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	29, // 22: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	30, // 23: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	42, // 24: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 25: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	14, // 26: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	18, // 27: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	20, // 28: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	22, // 29: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	23, // 30: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	25, // 31: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	27, // 32: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	30, // 33: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	31, // 34: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	33, // 35: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	35, // 36: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	37, // 37: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	10, // 38: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	11, // 39: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	15, // 40: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	19, // 41: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	21, // 42: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 43: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	24, // 44: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	26, // 45: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	28, // 46: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	30, // 47: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	32, // 48: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	34, // 49: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	36, // 50: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	38, // 51: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	9,  // 52: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	26, // 53: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	40, // [40:54] is the sub-list for method output_type
+	26, // [26:40] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2921,6 +2960,7 @@ func file_api_grid_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
+	file_api_delivery_proto_init()
 	file_api_grid_proto_msgTypes[32].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),

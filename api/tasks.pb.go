@@ -51,6 +51,7 @@ type TaskSpec struct {
 	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                        // names that stay as they are in braces, though they look like placeholders
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
+	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -251,6 +252,13 @@ func (x *TaskSpec) GetPriority() int32 {
 		return x.Priority
 	}
 	return 0
+}
+
+func (x *TaskSpec) GetKeeping() *Keeping {
+	if x != nil {
+		return x.Keeping
+	}
+	return nil
 }
 
 type Sweep struct {
@@ -760,7 +768,9 @@ type SubmitResponse struct {
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          uint32                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	Warnings      []string               `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Repeated      bool                   `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"` // the key already had this task
+	Repeated      bool                   `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"`                       // the key already had this task
+	DeliversTo    string                 `protobuf:"bytes,270,opt,name=delivers_to,json=deliversTo,proto3" json:"delivers_to,omitempty"` // NAME:/PATH
+	KeepS         float64                `protobuf:"fixed64,271,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`              // it is removed this long after it has ended and been delivered; 0 is never
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +831,20 @@ func (x *SubmitResponse) GetRepeated() bool {
 		return x.Repeated
 	}
 	return false
+}
+
+func (x *SubmitResponse) GetDeliversTo() string {
+	if x != nil {
+		return x.DeliversTo
+	}
+	return ""
+}
+
+func (x *SubmitResponse) GetKeepS() float64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
 }
 
 type PlanRequest struct {
@@ -1011,6 +1035,7 @@ type MergeRequest struct {
 	LaidOver          *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`                                           // as in ControlRequest
 	DropsRequired     bool                   `protobuf:"varint,63,opt,name=drops_required,json=dropsRequired,proto3" json:"drops_required,omitempty"`                                 // as in ControlRequest
 	Intent            []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                     // any digest of what its sender asked for, by which Recall finds it
+	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1160,6 +1185,13 @@ func (x *MergeRequest) GetDropsRequired() bool {
 func (x *MergeRequest) GetIntent() []byte {
 	if x != nil {
 		return x.Intent
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetKeeping() *Keeping {
+	if x != nil {
+		return x.Keeping
 	}
 	return nil
 }
@@ -1361,6 +1393,8 @@ type TaskStatus struct {
 	Priority       int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
 	Unsaved        uint32                 `protobuf:"varint,61,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                               // running jobs and pieces whose saves are not being kept
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"` // left out of committed jobs, and once it is done, those of failed jobs too
+	Deliveries     []*DeliveryStatus      `protobuf:"bytes,270,rep,name=deliveries,proto3" json:"deliveries,omitempty"`                         // a retry has those of its first task
+	Expiry         *Expiry                `protobuf:"bytes,271,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1554,6 +1588,20 @@ func (x *TaskStatus) GetSkippedSteps() uint32 {
 		return x.SkippedSteps
 	}
 	return 0
+}
+
+func (x *TaskStatus) GetDeliveries() []*DeliveryStatus {
+	if x != nil {
+		return x.Deliveries
+	}
+	return nil
+}
+
+func (x *TaskStatus) GetExpiry() *Expiry {
+	if x != nil {
+		return x.Expiry
+	}
+	return nil
 }
 
 type ListTasksRequest struct {
@@ -4703,7 +4751,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xed\x05\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\x9a\x06\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -4732,7 +4780,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
 	"\x04text\x18< \x03(\tR\x04text\x12\x1b\n" +
 	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
-	"\bpriority\x18n \x01(\x11R\bpriority\"3\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
+	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
@@ -4771,12 +4820,15 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12+\n" +
 	"\x05merge\x18\x03 \x01(\v2\x15.tess.v1.MergeRequestR\x05merge\x12\x16\n" +
-	"\x06intent\x18\x04 \x01(\fR\x06intent\"p\n" +
+	"\x06intent\x18\x04 \x01(\fR\x06intent\"\xaa\x01\n" +
 	"\x0eSubmitResponse\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12\x1a\n" +
-	"\brepeated\x18( \x01(\bR\brepeated\"4\n" +
+	"\brepeated\x18( \x01(\bR\brepeated\x12 \n" +
+	"\vdelivers_to\x18\x8e\x02 \x01(\tR\n" +
+	"deliversTo\x12\x16\n" +
+	"\x06keep_s\x18\x8f\x02 \x01(\x01R\x05keepS\"4\n" +
 	"\vPlanRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x9f\x03\n" +
 	"\fPlanResponse\x12\x12\n" +
@@ -4797,7 +4849,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe1\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8e\x05\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -4817,7 +4869,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04text\x18< \x03(\tR\x04text\x12 \n" +
 	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12%\n" +
 	"\x0edrops_required\x18? \x01(\bR\rdropsRequired\x12\x16\n" +
-	"\x06intent\x18Z \x01(\fR\x06intent\x1a6\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x12+\n" +
+	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
@@ -4833,7 +4886,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x84\x05\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe8\x05\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -4859,7 +4912,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\trunning_s\x18< \x01(\x01R\brunningS\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12\x18\n" +
 	"\aunsaved\x18= \x01(\rR\aunsaved\x12#\n" +
-	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"u\n" +
+	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\x128\n" +
+	"\n" +
+	"deliveries\x18\x8e\x02 \x03(\v2\x17.tess.v1.DeliveryStatusR\n" +
+	"deliveries\x12(\n" +
+	"\x06expiry\x18\x8f\x02 \x01(\v2\x0f.tess.v1.ExpiryR\x06expiry\"u\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
@@ -5248,17 +5305,20 @@ var file_api_tasks_proto_goTypes = []any{
 	nil,                          // 72: tess.v1.SetHashRequest.StampsEntry
 	(*Program)(nil),              // 73: tess.v1.Program
 	(*Needs)(nil),                // 74: tess.v1.Needs
-	(*Stored)(nil),               // 75: tess.v1.Stored
-	(*Manifest)(nil),             // 76: tess.v1.Manifest
-	(*Node)(nil),                 // 77: tess.v1.Node
-	(*Binding)(nil),              // 78: tess.v1.Binding
-	(*Directory)(nil),            // 79: tess.v1.Directory
-	(*AttemptID)(nil),            // 80: tess.v1.AttemptID
-	(Outcome)(0),                 // 81: tess.v1.Outcome
-	(*Usage)(nil),                // 82: tess.v1.Usage
-	(Cause)(0),                   // 83: tess.v1.Cause
-	(*File)(nil),                 // 84: tess.v1.File
-	(*Input)(nil),                // 85: tess.v1.Input
+	(*Keeping)(nil),              // 75: tess.v1.Keeping
+	(*Stored)(nil),               // 76: tess.v1.Stored
+	(*Manifest)(nil),             // 77: tess.v1.Manifest
+	(*Node)(nil),                 // 78: tess.v1.Node
+	(*Binding)(nil),              // 79: tess.v1.Binding
+	(*Directory)(nil),            // 80: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 81: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 82: tess.v1.Expiry
+	(*AttemptID)(nil),            // 83: tess.v1.AttemptID
+	(Outcome)(0),                 // 84: tess.v1.Outcome
+	(*Usage)(nil),                // 85: tess.v1.Usage
+	(Cause)(0),                   // 86: tess.v1.Cause
+	(*File)(nil),                 // 87: tess.v1.File
+	(*Input)(nil),                // 88: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
 	73, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
@@ -5267,125 +5327,129 @@ var file_api_tasks_proto_depIdxs = []int32{
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	74, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	64, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	65, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	75, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	76, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	77, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
-	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
-	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
-	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
-	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	66, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	78, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	74, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
-	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
-	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	67, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	78, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	79, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	77, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	68, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	69, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	29, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	80, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	81, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	82, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	75, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	83, // 35: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	17, // 36: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 37: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,  // 38: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	77, // 39: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	26, // 40: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	28, // 41: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	29, // 42: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	27, // 43: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	74, // 44: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 45: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	36, // 46: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	39, // 47: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	80, // 48: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	84, // 49: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 50: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	84, // 51: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	84, // 52: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	70, // 53: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	84, // 54: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	84, // 55: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	41, // 56: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	41, // 57: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	71, // 58: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	84, // 59: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	85, // 60: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	79, // 61: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	72, // 62: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	80, // 63: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	80, // 64: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	60, // 65: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	4,  // 66: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 67: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 68: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 69: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 70: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 71: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 72: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 73: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 74: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 75: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 76: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	30, // 77: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	32, // 78: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	34, // 79: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	37, // 80: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	40, // 81: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	42, // 82: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45, // 83: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	43, // 84: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	47, // 85: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	49, // 86: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	51, // 87: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	53, // 88: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	55, // 89: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	62, // 90: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	59, // 91: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	57, // 92: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 93: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 94: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 95: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 96: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 97: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 98: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 99: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 100: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 101: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 102: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 103: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	31, // 104: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	33, // 105: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	35, // 106: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	38, // 107: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	41, // 108: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	41, // 109: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	46, // 110: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	44, // 111: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	48, // 112: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	50, // 113: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	52, // 114: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	54, // 115: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	56, // 116: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	63, // 117: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	61, // 118: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	58, // 119: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	93, // [93:120] is the sub-list for method output_type
-	66, // [66:93] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	75, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	74, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	64, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	65, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	76, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	77, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	78, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	0,  // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
+	0,  // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
+	13, // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
+	0,  // 16: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
+	66, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	79, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	74, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	3,  // 20: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
+	3,  // 21: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
+	67, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	75, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	79, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	80, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	81, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	82, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	17, // 28: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	22, // 29: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	78, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	68, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	23, // 32: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	69, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	29, // 34: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	83, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	84, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	85, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	76, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	86, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	17, // 40: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,  // 41: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	3,  // 42: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	78, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	26, // 44: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	28, // 45: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	29, // 46: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	27, // 47: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	74, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 49: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	36, // 50: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	39, // 51: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	83, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	87, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 54: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	87, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	87, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	70, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	87, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	87, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	41, // 60: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	41, // 61: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	71, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	87, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	88, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	80, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	72, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	83, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	83, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	60, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	4,  // 70: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 71: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 72: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 73: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 74: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 75: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 76: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 77: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 78: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 79: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 80: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	30, // 81: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	32, // 82: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	34, // 83: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	37, // 84: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	40, // 85: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	42, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45, // 87: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	43, // 88: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	47, // 89: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	49, // 90: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	51, // 91: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	53, // 92: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	55, // 93: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	62, // 94: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	59, // 95: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	57, // 96: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 97: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 98: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 99: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 100: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 101: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 102: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 103: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 104: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 105: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 106: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 107: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	31, // 108: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	33, // 109: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	35, // 110: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	38, // 111: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	41, // 112: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	41, // 113: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	46, // 114: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	44, // 115: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	48, // 116: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	50, // 117: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	52, // 118: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	54, // 119: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	56, // 120: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	63, // 121: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	61, // 122: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	58, // 123: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	97, // [97:124] is the sub-list for method output_type
+	70, // [70:97] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -5394,6 +5458,7 @@ func file_api_tasks_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
+	file_api_delivery_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[13].OneofWrappers = []any{}

@@ -79,7 +79,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -108,6 +108,11 @@ type Command struct {
 	//	*Command_ArchiveUsage
 	//	*Command_Refusal
 	//	*Command_DropCopies
+	//	*Command_Export
+	//	*Command_Delivered
+	//	*Command_Prolong
+	//	*Command_Expire
+	//	*Command_GroupQuotas
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -338,6 +343,51 @@ func (x *Command) GetDropCopies() *DropCopies {
 	return nil
 }
 
+func (x *Command) GetExport() *Export {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Export); ok {
+			return x.Export
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDelivered() *Delivered {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Delivered); ok {
+			return x.Delivered
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetProlong() *Prolong {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Prolong); ok {
+			return x.Prolong
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetExpire() *Expire {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Expire); ok {
+			return x.Expire
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetGroupQuotas() *GroupQuotas {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_GroupQuotas); ok {
+			return x.GroupQuotas
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -431,6 +481,26 @@ type Command_DropCopies struct {
 	DropCopies *DropCopies `protobuf:"bytes,140,opt,name=drop_copies,json=dropCopies,proto3,oneof"`
 }
 
+type Command_Export struct {
+	Export *Export `protobuf:"bytes,270,opt,name=export,proto3,oneof"`
+}
+
+type Command_Delivered struct {
+	Delivered *Delivered `protobuf:"bytes,271,opt,name=delivered,proto3,oneof"`
+}
+
+type Command_Prolong struct {
+	Prolong *Prolong `protobuf:"bytes,272,opt,name=prolong,proto3,oneof"`
+}
+
+type Command_Expire struct {
+	Expire *Expire `protobuf:"bytes,273,opt,name=expire,proto3,oneof"`
+}
+
+type Command_GroupQuotas struct {
+	GroupQuotas *GroupQuotas `protobuf:"bytes,274,opt,name=group_quotas,json=groupQuotas,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -474,6 +544,16 @@ func (*Command_ArchiveUsage) isCommand_Kind() {}
 func (*Command_Refusal) isCommand_Kind() {}
 
 func (*Command_DropCopies) isCommand_Kind() {}
+
+func (*Command_Export) isCommand_Kind() {}
+
+func (*Command_Delivered) isCommand_Kind() {}
+
+func (*Command_Prolong) isCommand_Kind() {}
+
+func (*Command_Expire) isCommand_Kind() {}
+
+func (*Command_GroupQuotas) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -531,6 +611,488 @@ func (x *DropCopies) GetObjects() []string {
 	return nil
 }
 
+// Delivery is the copying of the outputs of a task and its retries to one folder. Which jobs it has done is kept beside it, a bit for each.
+type Delivery struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Destination      string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
+	Folder           string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"` // from the destination's top
+	DropCopies       bool                   `protobuf:"varint,3,opt,name=drop_copies,json=dropCopies,proto3" json:"drop_copies,omitempty"`
+	AllowEqualInputs bool                   `protobuf:"varint,4,opt,name=allow_equal_inputs,json=allowEqualInputs,proto3" json:"allow_equal_inputs,omitempty"`
+	Task             uint64                 `protobuf:"varint,5,opt,name=task,proto3" json:"task,omitempty"`
+	Number           uint32                 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`   // within the task. An export to the same folder gets a new one, and so begins again.
+	Claimed          bool                   `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"` // the folder has the task's mark
+	Jobs             uint32                 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`       // that it has done
+	Bytes            int64                  `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`  // nothing is left to do, until a retry
+	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"` // why it was closed with something left
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Delivery) Reset() {
+	*x = Delivery{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivery) ProtoMessage() {}
+
+func (x *Delivery) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivery.ProtoReflect.Descriptor instead.
+func (*Delivery) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Delivery) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Delivery) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *Delivery) GetDropCopies() bool {
+	if x != nil {
+		return x.DropCopies
+	}
+	return false
+}
+
+func (x *Delivery) GetAllowEqualInputs() bool {
+	if x != nil {
+		return x.AllowEqualInputs
+	}
+	return false
+}
+
+func (x *Delivery) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Delivery) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Delivery) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *Delivery) GetJobs() uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *Delivery) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Delivery) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Delivery) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
+// Export opens a delivery, or forgets one.
+type Export struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Delivery      *Delivery              `protobuf:"bytes,1,opt,name=delivery,proto3" json:"delivery,omitempty"`
+	Cancel        bool                   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Export) Reset() {
+	*x = Export{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Export) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Export) ProtoMessage() {}
+
+func (x *Export) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Export.ProtoReflect.Descriptor instead.
+func (*Export) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Export) GetDelivery() *Delivery {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
+func (x *Export) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+// Delivered is what some deliveries have done since they were last logged.
+type Delivered struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Advances      []*Advance             `protobuf:"bytes,1,rep,name=advances,proto3" json:"advances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Delivered) Reset() {
+	*x = Delivered{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Delivered) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Delivered) ProtoMessage() {}
+
+func (x *Delivered) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Delivered.ProtoReflect.Descriptor instead.
+func (*Delivered) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Delivered) GetAdvances() []*Advance {
+	if x != nil {
+		return x.Advances
+	}
+	return nil
+}
+
+type Advance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`
+	ReadBack      []uint32               `protobuf:"varint,4,rep,packed,name=read_back,json=readBack,proto3" json:"read_back,omitempty"` // further jobs, whose copies on the stores are to go
+	Claimed       bool                   `protobuf:"varint,6,opt,name=claimed,proto3" json:"claimed,omitempty"`
+	Close         bool                   `protobuf:"varint,7,opt,name=close,proto3" json:"close,omitempty"` // unless the task has had more than `retries` by now
+	Retries       uint32                 `protobuf:"varint,8,opt,name=retries,proto3" json:"retries,omitempty"`
+	Stopped       string                 `protobuf:"bytes,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Advance) Reset() {
+	*x = Advance{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Advance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Advance) ProtoMessage() {}
+
+func (x *Advance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Advance.ProtoReflect.Descriptor instead.
+func (*Advance) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Advance) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Advance) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Advance) GetJobs() []uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Advance) GetReadBack() []uint32 {
+	if x != nil {
+		return x.ReadBack
+	}
+	return nil
+}
+
+func (x *Advance) GetClaimed() bool {
+	if x != nil {
+		return x.Claimed
+	}
+	return false
+}
+
+func (x *Advance) GetClose() bool {
+	if x != nil {
+		return x.Close
+	}
+	return false
+}
+
+func (x *Advance) GetRetries() uint32 {
+	if x != nil {
+		return x.Retries
+	}
+	return 0
+}
+
+func (x *Advance) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
+func (x *Advance) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+// Prolong puts off a task's expiry.
+type Prolong struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	KeepMs        int64                  `protobuf:"varint,2,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"` // below 0 is for ever
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prolong) Reset() {
+	*x = Prolong{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prolong) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prolong) ProtoMessage() {}
+
+func (x *Prolong) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prolong.ProtoReflect.Descriptor instead.
+func (*Prolong) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Prolong) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Prolong) GetKeepMs() int64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
+// Expire removes a task whose time has passed, or looks again later if it is needed.
+type Expire struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Needed        bool                   `protobuf:"varint,2,opt,name=needed,proto3" json:"needed,omitempty"` // by a dataset. The queue knows of other needs itself.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Expire) Reset() {
+	*x = Expire{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Expire) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Expire) ProtoMessage() {}
+
+func (x *Expire) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Expire.ProtoReflect.Descriptor instead.
+func (*Expire) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Expire) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Expire) GetNeeded() bool {
+	if x != nil {
+		return x.Needed
+	}
+	return false
+}
+
+// GroupQuotas is both the command and the record. What groups store is counted from the first on.
+type GroupQuotas struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bytes         map[string]int64       `protobuf:"bytes,1,rep,name=bytes,proto3" json:"bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupQuotas) Reset() {
+	*x = GroupQuotas{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupQuotas) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupQuotas) ProtoMessage() {}
+
+func (x *GroupQuotas) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupQuotas.ProtoReflect.Descriptor instead.
+func (*GroupQuotas) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GroupQuotas) GetBytes() map[string]int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return nil
+}
+
 // Batch is the dispatcher's command. Its operations apply in order, and each gets a Verdict.
 type Batch struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -543,7 +1105,7 @@ type Batch struct {
 
 func (x *Batch) Reset() {
 	*x = Batch{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +1117,7 @@ func (x *Batch) String() string {
 func (*Batch) ProtoMessage() {}
 
 func (x *Batch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[2]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +1130,7 @@ func (x *Batch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Batch.ProtoReflect.Descriptor instead.
 func (*Batch) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Batch) GetOps() []*Op {
@@ -610,7 +1172,7 @@ type Op struct {
 
 func (x *Op) Reset() {
 	*x = Op{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +1184,7 @@ func (x *Op) String() string {
 func (*Op) ProtoMessage() {}
 
 func (x *Op) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +1197,7 @@ func (x *Op) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Op.ProtoReflect.Descriptor instead.
 func (*Op) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Op) GetBind() *Run {
@@ -713,7 +1275,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +1287,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +1300,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trim) GetId() *api.AttemptID {
@@ -774,7 +1336,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1348,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1361,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fail) GetTask() uint64 {
@@ -836,7 +1398,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +1410,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +1423,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Stay) GetId() *api.AttemptID {
@@ -903,7 +1465,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1477,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1490,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Lent) GetSite() string {
@@ -959,7 +1521,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1533,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1546,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -1039,7 +1601,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1613,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1626,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -1143,7 +1705,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1717,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1730,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Start) GetTask() uint64 {
@@ -1251,7 +1813,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1825,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1838,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Register) GetFiles() []*api.File {
@@ -1296,7 +1858,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1870,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1883,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -1350,7 +1912,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1362,7 +1924,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1375,7 +1937,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -1426,7 +1988,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +2000,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +2013,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -1567,13 +2129,15 @@ type Info struct {
 	Intent          []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                                                                   // as in Keyed
 	StrictPlan      bool                   `protobuf:"varint,96,opt,name=strict_plan,json=strictPlan,proto3" json:"strict_plan,omitempty"`                                                                                        // of an unplanned task: it was accepted under the rules for logs and braces that came with Safeguards
 	Priority        int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                                                                                           // at first. The spec's counts for nothing, since an older leader passes that on unread.
+	Delivery        *Delivery              `protobuf:"bytes,270,opt,name=delivery,proto3" json:"delivery,omitempty"`                                                                                                              // these two are set by the leader, as priority is
+	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +2149,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +2162,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Info) GetUser() string {
@@ -1832,6 +2396,20 @@ func (x *Info) GetPriority() int32 {
 	return 0
 }
 
+func (x *Info) GetDelivery() *Delivery {
+	if x != nil {
+		return x.Delivery
+	}
+	return nil
+}
+
+func (x *Info) GetKeepMs() int64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1868,13 +2446,16 @@ type Progress struct {
 	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`                                // jobs that it gained when it started
 	StrandedAge     int64                  `protobuf:"varint,90,opt,name=stranded_age,json=strandedAge,proto3" json:"stranded_age,omitempty"` // while it awaits others: since when every sweep has found it held, or 0
 	Priority        int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
+	Deliveries      uint32                 `protobuf:"varint,270,opt,name=deliveries,proto3" json:"deliveries,omitempty"`                   // how many the task, or the one that it retries, has had
+	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`             // 0 is for ever
+	ExpiresAge      int64                  `protobuf:"varint,272,opt,name=expires_age,json=expiresAge,proto3" json:"expires_age,omitempty"` // 0 while that time has not begun to run
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +2467,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +2480,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -2133,6 +2714,27 @@ func (x *Progress) GetPriority() int32 {
 	return 0
 }
 
+func (x *Progress) GetDeliveries() uint32 {
+	if x != nil {
+		return x.Deliveries
+	}
+	return 0
+}
+
+func (x *Progress) GetKeepMs() int64 {
+	if x != nil {
+		return x.KeepMs
+	}
+	return 0
+}
+
+func (x *Progress) GetExpiresAge() int64 {
+	if x != nil {
+		return x.ExpiresAge
+	}
+	return 0
+}
+
 // Cause is why a job failed.
 type Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2144,7 +2746,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2758,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2771,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -2210,13 +2812,14 @@ type History struct {
 	Pieces        []*PieceState `protobuf:"bytes,30,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"`          // the region where parts are gathered
 	Released      bool          `protobuf:"varint,60,opt,name=released,proto3" json:"released,omitempty"` // by its number, from a held task, so that the end of a piece does not hold it again
+	Dropped       bool          `protobuf:"varint,270,opt,name=dropped,proto3" json:"dropped,omitempty"`  // its output is at the destination that the task was submitted with, and no longer on the stores
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2831,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2844,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -2384,6 +2987,13 @@ func (x *History) GetReleased() bool {
 	return false
 }
 
+func (x *History) GetDropped() bool {
+	if x != nil {
+		return x.Dropped
+	}
+	return false
+}
+
 // PieceState is the steps of a job from first up to the next piece's.
 type PieceState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2397,7 +3007,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2409,7 +3019,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2422,7 +3032,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -2471,7 +3081,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +3093,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +3106,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -2581,7 +3191,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +3203,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +3216,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Reserve) GetUser() string {
@@ -2652,7 +3262,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +3274,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +3287,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Reservation) GetUser() string {
@@ -2734,7 +3344,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +3356,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +3369,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -2794,7 +3404,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +3416,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +3429,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AddPack) GetUser() string {
@@ -2859,7 +3469,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2871,7 +3481,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2884,7 +3494,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -2946,7 +3556,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3568,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3581,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -3000,7 +3610,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3622,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3025,7 +3635,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Keep) GetUser() string {
@@ -3062,7 +3672,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3684,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3697,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -3131,7 +3741,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3143,7 +3753,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3156,7 +3766,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -3201,7 +3811,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3823,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3836,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -3274,7 +3884,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3896,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3909,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -3320,7 +3930,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3942,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3955,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -3376,7 +3986,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3998,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +4011,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -3444,7 +4054,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3456,7 +4066,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3469,7 +4079,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -3513,7 +4123,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3525,7 +4135,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3538,7 +4148,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -3581,7 +4191,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +4203,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +4216,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -3647,7 +4257,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +4269,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +4282,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -3703,7 +4313,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3715,7 +4325,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3728,7 +4338,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -3813,14 +4423,15 @@ type Keyed struct {
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Total         uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Intent        []byte                 `protobuf:"bytes,80,opt,name=intent,proto3" json:"intent,omitempty"` // the client's digest of a request whose bundle also has another task's files, which may change or go
+	Intent        []byte                 `protobuf:"bytes,80,opt,name=intent,proto3" json:"intent,omitempty"`     // the client's digest of a request whose bundle also has another task's files, which may change or go
+	Expired       bool                   `protobuf:"varint,270,opt,name=expired,proto3" json:"expired,omitempty"` // in the mark of a removed task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +4443,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +4456,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -3876,6 +4487,13 @@ func (x *Keyed) GetIntent() []byte {
 	return nil
 }
 
+func (x *Keyed) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
+}
+
 // Refusal is the final answer to a request that had a key. It is both the command and the record.
 type Refusal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3889,7 +4507,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4519,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4532,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Refusal) GetUser() string {
@@ -3962,7 +4580,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3974,7 +4592,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3987,7 +4605,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Account) GetName() string {
@@ -4050,7 +4668,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xd3\t\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xe9\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -4075,13 +4693,59 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x122\n" +
 	"\arefusal\x18P \x01(\v2\x16.tess.queue.v1.RefusalH\x00R\arefusal\x12=\n" +
 	"\vdrop_copies\x18\x8c\x01 \x01(\v2\x19.tess.queue.v1.DropCopiesH\x00R\n" +
-	"dropCopies\x12/\n" +
+	"dropCopies\x120\n" +
+	"\x06export\x18\x8e\x02 \x01(\v2\x15.tess.queue.v1.ExportH\x00R\x06export\x129\n" +
+	"\tdelivered\x18\x8f\x02 \x01(\v2\x18.tess.queue.v1.DeliveredH\x00R\tdelivered\x123\n" +
+	"\aprolong\x18\x90\x02 \x01(\v2\x16.tess.queue.v1.ProlongH\x00R\aprolong\x120\n" +
+	"\x06expire\x18\x91\x02 \x01(\v2\x15.tess.queue.v1.ExpireH\x00R\x06expire\x12@\n" +
+	"\fgroup_quotas\x18\x92\x02 \x01(\v2\x1a.tess.queue.v1.GroupQuotasH\x00R\vgroupQuotas\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"<\n" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"{\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xb5\x02\n" +
+	"\bDelivery\x12 \n" +
+	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
+	"\vdrop_copies\x18\x03 \x01(\bR\n" +
+	"dropCopies\x12,\n" +
+	"\x12allow_equal_inputs\x18\x04 \x01(\bR\x10allowEqualInputs\x12\x12\n" +
+	"\x04task\x18\x05 \x01(\x04R\x04task\x12\x16\n" +
+	"\x06number\x18\x06 \x01(\rR\x06number\x12\x18\n" +
+	"\aclaimed\x18\a \x01(\bR\aclaimed\x12\x12\n" +
+	"\x04jobs\x18\b \x01(\rR\x04jobs\x12\x14\n" +
+	"\x05bytes\x18\t \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06closed\x18\n" +
+	" \x01(\bR\x06closed\x12\x18\n" +
+	"\astopped\x18\v \x01(\tR\astopped\"U\n" +
+	"\x06Export\x123\n" +
+	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"?\n" +
+	"\tDelivered\x122\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xe0\x01\n" +
+	"\aAdvance\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
+	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x1b\n" +
+	"\tread_back\x18\x04 \x03(\rR\breadBack\x12\x18\n" +
+	"\aclaimed\x18\x06 \x01(\bR\aclaimed\x12\x14\n" +
+	"\x05close\x18\a \x01(\bR\x05close\x12\x18\n" +
+	"\aretries\x18\b \x01(\rR\aretries\x12\x18\n" +
+	"\astopped\x18\t \x01(\tR\astopped\x12\x14\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"6\n" +
+	"\aProlong\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
+	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +
+	"\x06Expire\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
+	"\x06needed\x18\x02 \x01(\bR\x06needed\"\x84\x01\n" +
+	"\vGroupQuotas\x12;\n" +
+	"\x05bytes\x18\x01 \x03(\v2%.tess.queue.v1.GroupQuotas.BytesEntryR\x05bytes\x1a8\n" +
+	"\n" +
+	"BytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"{\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
@@ -4170,7 +4834,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\b\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\b\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -4209,10 +4873,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06intent\x18Z \x01(\fR\x06intent\x12\x1f\n" +
 	"\vstrict_plan\x18` \x01(\bR\n" +
 	"strictPlan\x12\x1a\n" +
-	"\bpriority\x18n \x01(\x11R\bpriority\x1aA\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x124\n" +
+	"\bdelivery\x18\x8e\x02 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x18\n" +
+	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xc6\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa3\b\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -4248,10 +4914,16 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\askipped\x18, \x01(\rR\askipped\x12\x14\n" +
 	"\x05added\x18- \x01(\rR\x05added\x12!\n" +
 	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\x12\x1a\n" +
-	"\bpriority\x18n \x01(\x11R\bpriority\"P\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12\x1f\n" +
+	"\n" +
+	"deliveries\x18\x8e\x02 \x01(\rR\n" +
+	"deliveries\x12\x18\n" +
+	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x12 \n" +
+	"\vexpires_age\x18\x90\x02 \x01(\x03R\n" +
+	"expiresAge\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xf5\x04\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\x90\x05\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -4276,7 +4948,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x121\n" +
 	"\x06pieces\x18\x1e \x03(\v2\x19.tess.queue.v1.PieceStateR\x06pieces\x12\x12\n" +
 	"\x04home\x18\x1f \x01(\tR\x04home\x12\x1a\n" +
-	"\breleased\x18< \x01(\bR\breleased\"\x89\x01\n" +
+	"\breleased\x18< \x01(\bR\breleased\x12\x19\n" +
+	"\adropped\x18\x8e\x02 \x01(\bR\adropped\"\x89\x01\n" +
 	"\n" +
 	"PieceState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
@@ -4398,12 +5071,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
 	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
 	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\x12&\n" +
-	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\"a\n" +
+	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\"|\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
 	"\x05total\x18\x03 \x01(\rR\x05total\x12\x16\n" +
-	"\x06intent\x18P \x01(\fR\x06intent\"e\n" +
+	"\x06intent\x18P \x01(\fR\x06intent\x12\x19\n" +
+	"\aexpired\x18\x8e\x02 \x01(\bR\aexpired\"e\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x12\n" +
@@ -4432,145 +5106,162 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
 	(*DropCopies)(nil),       // 2: tess.queue.v1.DropCopies
-	(*Batch)(nil),            // 3: tess.queue.v1.Batch
-	(*Op)(nil),               // 4: tess.queue.v1.Op
-	(*Trim)(nil),             // 5: tess.queue.v1.Trim
-	(*Fail)(nil),             // 6: tess.queue.v1.Fail
-	(*Stay)(nil),             // 7: tess.queue.v1.Stay
-	(*Lent)(nil),             // 8: tess.queue.v1.Lent
-	(*Run)(nil),              // 9: tess.queue.v1.Run
-	(*Submit)(nil),           // 10: tess.queue.v1.Submit
-	(*Start)(nil),            // 11: tess.queue.v1.Start
-	(*Register)(nil),         // 12: tess.queue.v1.Register
-	(*Page)(nil),             // 13: tess.queue.v1.Page
-	(*Seal)(nil),             // 14: tess.queue.v1.Seal
-	(*Plan)(nil),             // 15: tess.queue.v1.Plan
-	(*Info)(nil),             // 16: tess.queue.v1.Info
-	(*Progress)(nil),         // 17: tess.queue.v1.Progress
-	(*Cause)(nil),            // 18: tess.queue.v1.Cause
-	(*History)(nil),          // 19: tess.queue.v1.History
-	(*PieceState)(nil),       // 20: tess.queue.v1.PieceState
-	(*Control)(nil),          // 21: tess.queue.v1.Control
-	(*Reserve)(nil),          // 22: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 23: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 24: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 25: tess.queue.v1.AddPack
-	(*Software)(nil),         // 26: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 27: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 28: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 29: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 30: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 31: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 32: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 33: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 34: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 35: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 36: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 37: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 38: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 39: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 40: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 41: tess.queue.v1.Refusal
-	(*Account)(nil),          // 42: tess.queue.v1.Account
-	nil,                      // 43: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 44: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 45: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 46: tess.v1.Report
-	(*api.AttemptID)(nil),    // 47: tess.v1.AttemptID
-	(api.Cause)(0),           // 48: tess.v1.Cause
-	(*api.Attempt)(nil),      // 49: tess.v1.Attempt
-	(*api.Resources)(nil),    // 50: tess.v1.Resources
-	(*api.Lineage)(nil),      // 51: tess.v1.Lineage
-	(*api.File)(nil),         // 52: tess.v1.File
-	(*api.Needs)(nil),        // 53: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 54: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 55: tess.v1.Outcome
-	(*api.Omission)(nil),     // 56: tess.v1.Omission
-	(*api.Part)(nil),         // 57: tess.v1.Part
-	(*api.Stored)(nil),       // 58: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 59: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 60: tess.v1.Upload
+	(*Delivery)(nil),         // 3: tess.queue.v1.Delivery
+	(*Export)(nil),           // 4: tess.queue.v1.Export
+	(*Delivered)(nil),        // 5: tess.queue.v1.Delivered
+	(*Advance)(nil),          // 6: tess.queue.v1.Advance
+	(*Prolong)(nil),          // 7: tess.queue.v1.Prolong
+	(*Expire)(nil),           // 8: tess.queue.v1.Expire
+	(*GroupQuotas)(nil),      // 9: tess.queue.v1.GroupQuotas
+	(*Batch)(nil),            // 10: tess.queue.v1.Batch
+	(*Op)(nil),               // 11: tess.queue.v1.Op
+	(*Trim)(nil),             // 12: tess.queue.v1.Trim
+	(*Fail)(nil),             // 13: tess.queue.v1.Fail
+	(*Stay)(nil),             // 14: tess.queue.v1.Stay
+	(*Lent)(nil),             // 15: tess.queue.v1.Lent
+	(*Run)(nil),              // 16: tess.queue.v1.Run
+	(*Submit)(nil),           // 17: tess.queue.v1.Submit
+	(*Start)(nil),            // 18: tess.queue.v1.Start
+	(*Register)(nil),         // 19: tess.queue.v1.Register
+	(*Page)(nil),             // 20: tess.queue.v1.Page
+	(*Seal)(nil),             // 21: tess.queue.v1.Seal
+	(*Plan)(nil),             // 22: tess.queue.v1.Plan
+	(*Info)(nil),             // 23: tess.queue.v1.Info
+	(*Progress)(nil),         // 24: tess.queue.v1.Progress
+	(*Cause)(nil),            // 25: tess.queue.v1.Cause
+	(*History)(nil),          // 26: tess.queue.v1.History
+	(*PieceState)(nil),       // 27: tess.queue.v1.PieceState
+	(*Control)(nil),          // 28: tess.queue.v1.Control
+	(*Reserve)(nil),          // 29: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 30: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 31: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 32: tess.queue.v1.AddPack
+	(*Software)(nil),         // 33: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 34: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 35: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 36: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 37: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 38: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 39: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 40: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 41: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 42: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 43: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 44: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 45: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 46: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 47: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 48: tess.queue.v1.Refusal
+	(*Account)(nil),          // 49: tess.queue.v1.Account
+	nil,                      // 50: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 51: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 52: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 53: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 54: tess.v1.Report
+	(*api.AttemptID)(nil),    // 55: tess.v1.AttemptID
+	(api.Cause)(0),           // 56: tess.v1.Cause
+	(*api.Attempt)(nil),      // 57: tess.v1.Attempt
+	(*api.Resources)(nil),    // 58: tess.v1.Resources
+	(*api.Lineage)(nil),      // 59: tess.v1.Lineage
+	(*api.File)(nil),         // 60: tess.v1.File
+	(*api.Needs)(nil),        // 61: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 62: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 63: tess.v1.Outcome
+	(*api.Omission)(nil),     // 64: tess.v1.Omission
+	(*api.Part)(nil),         // 65: tess.v1.Part
+	(*api.Stored)(nil),       // 66: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 67: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 68: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
-	3,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	10, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	21, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	22, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	28, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	30, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	31, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	33, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	29, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	3,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	11, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	25, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	27, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	29, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	12, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	34, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	32, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	36, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	41, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
+	17, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	28, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	29, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	35, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	37, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	38, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	40, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	36, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	10, // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
+	18, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	32, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	34, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	36, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	19, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	41, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	39, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	43, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	48, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
 	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
-	28, // 20: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	4,  // 21: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	9,  // 22: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	46, // 23: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	47, // 24: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	6,  // 25: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	8,  // 26: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	5,  // 27: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	7,  // 28: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	48, // 29: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	47, // 30: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	47, // 31: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	49, // 32: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	50, // 33: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	16, // 34: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	13, // 35: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	14, // 36: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	51, // 37: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	13, // 38: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	14, // 39: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	16, // 40: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	51, // 41: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	52, // 42: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	53, // 43: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	43, // 44: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	44, // 45: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	54, // 46: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	45, // 47: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	18, // 48: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	55, // 49: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	9,  // 50: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	18, // 51: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	56, // 52: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	20, // 53: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	57, // 54: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	19, // 55: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 56: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	58, // 57: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	24, // 58: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	52, // 59: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	59, // 60: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	60, // 61: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	26, // 62: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	52, // 63: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	35, // 64: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	58, // 65: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	37, // 66: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	58, // 67: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	42, // 68: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	69, // [69:69] is the sub-list for method output_type
-	69, // [69:69] is the sub-list for method input_type
-	69, // [69:69] is the sub-list for extension type_name
-	69, // [69:69] is the sub-list for extension extendee
-	0,  // [0:69] is the sub-list for field type_name
+	4,  // 20: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
+	5,  // 21: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
+	7,  // 22: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
+	8,  // 23: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
+	9,  // 24: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
+	35, // 25: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 26: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	6,  // 27: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	50, // 28: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	11, // 29: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	16, // 30: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	54, // 31: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	55, // 32: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	13, // 33: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	15, // 34: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	12, // 35: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	14, // 36: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	56, // 37: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	55, // 38: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	55, // 39: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	57, // 40: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	58, // 41: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	23, // 42: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	20, // 43: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	21, // 44: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	59, // 45: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	20, // 46: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	21, // 47: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	23, // 48: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	59, // 49: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	60, // 50: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	61, // 51: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	51, // 52: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	52, // 53: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	62, // 54: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	53, // 55: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 56: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	25, // 57: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	63, // 58: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	16, // 59: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	25, // 60: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	64, // 61: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	27, // 62: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	65, // 63: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	26, // 64: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 65: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	66, // 66: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	31, // 67: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	60, // 68: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	67, // 69: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	68, // 70: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	33, // 71: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	60, // 72: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	42, // 73: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	66, // 74: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	44, // 75: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	66, // 76: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	49, // 77: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -4599,6 +5290,11 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_ArchiveUsage)(nil),
 		(*Command_Refusal)(nil),
 		(*Command_DropCopies)(nil),
+		(*Command_Export)(nil),
+		(*Command_Delivered)(nil),
+		(*Command_Prolong)(nil),
+		(*Command_Expire)(nil),
+		(*Command_GroupQuotas)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -4607,7 +5303,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
