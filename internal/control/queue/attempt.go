@@ -67,13 +67,13 @@ func (s *step) bind(run *Run, b *Batch) Verdict {
 		return Stale
 	}
 	h := s.history(t, id.GetJob())
-	if !h.covers(run.GetAttempt(), at) {
+	if !h.covers(run.GetAttempt(), at) || run.Racer() && t.progress.GetHold() != "" {
 		return Stale
 	}
 	if id.GetAttempt() < nextAttempt(t.progress, h.counts(id.GetPiece())) {
 		return Outdated
 	}
-	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota && len(h.GetPieces()) == 0 {
+	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota && len(h.GetPieces()) == 0 && !run.Racer() {
 		s.holdAll(t, fmt.Sprintf("%s stores %s of outputs and the quota is %s: free some with `tess rm`, then run `tess release %d`",
 			t.User, units.Size(stored).Human(), units.Size(quota).Human(), cmp.Or(t.progress.GetRetryOf(), t.ID)))
 		return Stale
@@ -139,7 +139,7 @@ func (h *History) forgetOne(piece uint32, keepUntold bool) {
 // Untold reports whether the attempt may have saved more than its record says, since its pilot has had no last word.
 func (r *Run) Untold() bool {
 	outcome := r.GetAttempt().GetOutcome()
-	return r.Live() || outcome == api.Outcome_OUTCOME_LOST || outcome == api.Outcome_OUTCOME_STOPPED
+	return !r.Racer() && (r.Live() || outcome == api.Outcome_OUTCOME_LOST || outcome == api.Outcome_OUTCOME_STOPPED)
 }
 
 // runsOf returns the attempts of a piece, oldest first.
@@ -187,8 +187,14 @@ func (s *step) report(r *api.Report, started, regained bool) Verdict {
 	if lostParts {
 		r.Outcome = api.Outcome_OUTCOME_LOST // its machine is not to blame
 	}
-	progressed := regained || r.GetUsage().GetSavedS() > counts.GetSavedS()
+	progressed := (regained || r.GetUsage().GetSavedS() > counts.GetSavedS()) && !h.Runs[i].Racer()
 	a := s.end(t, h, i, r)
+	if Finished(a.GetOutcome()) {
+		outrun(s, t, h, a)
+	} else if a.Outlived = len(h.rivals(id.GetPiece())) > 0; a.GetOutlived() {
+		s.store(t, job, h, running)
+		return Accepted
+	}
 	reason := final
 	switch {
 	case a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
@@ -207,7 +213,8 @@ func (s *step) report(r *api.Report, started, regained bool) Verdict {
 		counts.Losses, counts.LostPilots = 0, 0
 	}
 	if started && final == "" {
-		reason = counts.count(h.runsOf(id.GetPiece()), progressed && !lostParts)
+		runs := h.runsOf(id.GetPiece())
+		reason = counts.count(runs[:slices.Index(runs, h.Runs[i])+1], progressed && !lostParts)
 	}
 	if len(h.GetPieces()) > 0 {
 		h.absorb(counts)
@@ -265,6 +272,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 		Id: bound.GetId(), Region: bound.GetRegion(), Site: bound.GetSite(), Pilot: bound.GetPilot(), Host: bound.GetHost(),
 		StartedMs: bound.GetStartedMs(), EndedMs: max(s.now, bound.GetStartedMs()), EndStep: bound.GetEndStep(), Steps: bound.GetSteps(),
 		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
+		Races: bound.GetRaces(), RacesFrom: bound.GetRacesFrom(),
 	}
 	if r.GetCause() != api.Cause_CAUSE_UNSPECIFIED {
 		a.Cause = retry.CauseOf(r) // its outcome may have been changed
@@ -282,10 +290,14 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	h.Runs[i] = run
 	piece := a.GetId().GetPiece()
 	counts := h.counts(piece)
-	s.account(t, run, counts.GetSavedS())
-	counts.SavedS = max(counts.GetSavedS(), a.GetUsage().GetSavedS())
+	if run.Racer() {
+		s.account(t, run, a.GetUsage().GetSavedS())
+	} else {
+		s.account(t, run, counts.GetSavedS())
+		counts.SavedS = max(counts.GetSavedS(), a.GetUsage().GetSavedS())
+	}
 	if len(h.GetPieces()) > 0 {
-		h.Pieces[h.pieceAt(piece)].Live = false
+		h.Pieces[h.pieceAt(piece)].Live = len(h.rivals(piece)) > 0
 	}
 	change := Change{Kind: AttemptEnded, Task: t.Task, Job: a.GetId().GetJob(), Run: run}
 	for _, earlier := range h.runsOf(piece) {

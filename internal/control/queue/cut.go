@@ -11,7 +11,7 @@ import (
 )
 
 // A job that has been cut keeps a list of pieces which always tiles its steps: pieces are split, and never joined or
-// dropped. Each has at most one live attempt and at most one part, and the merge is bound only while all have theirs.
+// dropped. Each has live attempts, all of exactly its steps, or else at most one part, and the merge is bound only while all have theirs.
 // So each step counts exactly once in whatever the merge commits.
 
 // pieceAt returns the index of the piece that holds a step. The merge holds all past the last.
@@ -80,8 +80,11 @@ func (h *History) split(at uint32) int {
 	return i + 1
 }
 
-// covers reports whether the steps that an attempt would run all wait, in one piece.
+// covers reports whether the steps that an attempt would run all wait, in one piece, or are those of the attempt that it races.
 func (h *History) covers(a *api.Attempt, at phase) bool {
+	if a.GetRaces() != 0 {
+		return h.admitsRacer(a)
+	}
 	first, end := a.GetId().GetPiece(), a.GetEndStep()
 	if len(h.GetPieces()) == 0 {
 		return at == waiting && (first == 0 && end == 0 || first < end && end <= a.GetSteps() && end-first < a.GetSteps())
@@ -108,9 +111,10 @@ func (s *step) trim(c *Trim) Verdict {
 	run := proto.CloneOf(h.Runs[i])
 	a := run.GetAttempt()
 	was := cmp.Or(a.GetEndStep(), c.GetSteps())
-	if end <= id.GetPiece() || end >= was {
+	if end <= id.GetPiece() || end >= was || h.rivals(id.GetPiece())[0] != i { // in a race only the oldest may
 		return Stale
 	}
+	outrun(s, t, h, a)
 	s.divide(h, c.GetSteps(), true)
 	h.Pieces[h.split(end)].Counts.LastAttempt-- // those steps have not had this attempt
 	h.Runs[i], h.Home, a.EndStep, a.Steps = run, cmp.Or(h.GetHome(), a.GetRegion()), end, h.steps()

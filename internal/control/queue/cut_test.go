@@ -29,20 +29,27 @@ func TestEachStepCountsOnce(t *testing.T) {
 			}
 			checkTiling(t, job, made)
 			step := func(label string) uint32 { return rapid.Uint32Range(0, steps).Draw(t, label) }
-			kind, waiting := rapid.IntRange(0, 19).Draw(t, "kind"), job.WaitingPieces(0, math.MaxUint32)
+			kind, waiting := rapid.IntRange(0, 24).Draw(t, "kind"), job.WaitingPieces(0, math.MaxUint32)
 			switch {
 			case kind == 0:
 				action := rapid.SampledFrom([]Control_Action{Control_ACTION_HOLD, Control_ACTION_RELEASE, Control_ACTION_RELEASE}).Draw(t, "action")
 				w.do(t, &Command{Kind: &Command_Control{&Control{Action: action, Task: 1}}})
 			case kind == 1:
 				w.do(t, &Command{Kind: &Command_Restored{&Restored{}}})
-			case kind < 10 || len(bound) == 0:
+			case kind < 10 || kind > 19 || len(bound) == 0:
 				op := bindOp(&api.AttemptID{Task: 1, Piece: step("first"), Attempt: job.NextAttempt}, 1)
 				a := op.Bind.Attempt
 				a.EndStep, a.Steps = step("end"), steps
 				if kind > 4 && len(waiting) > 0 {
 					p := rapid.SampledFrom(waiting).Draw(t, "piece")
 					a.Id.Piece, a.Id.Attempt, a.EndStep = p.First, p.NextAttempt, min(max(a.EndStep, p.First+1), p.End)
+				}
+				if kind > 19 && len(job.Earlier) > 0 {
+					raced := job.Earlier[len(job.Earlier)-1-rapid.IntRange(0, min(len(job.Earlier)-1, 3)).Draw(t, "raced")].Attempt
+					a.Id.Piece, a.Id.Attempt, a.Races = raced.Id.Piece, job.Running(raced.Id).NextAttempt, raced.Id.Attempt
+					if kind > 20 {
+						a.EndStep, a.Steps = raced.EndStep, raced.Steps
+					}
 				}
 				if w.do(t, batchCommand(0, op)).Verdicts[0] == Accepted {
 					if slices.ContainsFunc(bound, func(id *api.AttemptID) bool { return api.AttemptObject(id) == api.AttemptObject(a.Id) }) {
@@ -88,8 +95,11 @@ func checkTiling(t *rapid.T, job *Job, made map[string]bool) {
 		}
 		count(part.Piece, part.EndStep)
 	}
+	checkRaces(t, job)
+	running := map[uint32]bool{}
 	for _, run := range job.Earlier {
-		if p := job.Running(run.Attempt.Id); run.Live() {
+		if p := job.Running(run.Attempt.Id); run.Live() && !running[p.First] {
+			running[p.First] = true
 			count(p.First, p.End)
 		}
 	}

@@ -25,7 +25,9 @@ func (q *Queue) Needed() uint32 {
 func (c *Command) past06() bool {
 	return c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds() ||
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
-		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetCause() != 0 || len(op.GetReport().GetStored().GetRegions()) > 0 })
+		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool {
+			return op.GetCause() != 0 || op.GetBind().Racer() || len(op.GetReport().GetStored().GetRegions()) > 0
+		})
 }
 
 // format is that of c and of the records once it has been applied. Holding c back is not enough: a snapshot or a backup

@@ -123,6 +123,9 @@ func (p *Piece) Progress() (next, cutFrom uint32) {
 		if run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE { // and its part was lost
 			break
 		}
+		if run.Racer() {
+			continue
+		}
 		next = max(next, min(u.GetNextStep(), p.End))
 		if next > p.First {
 			known = known && !run.Untold()

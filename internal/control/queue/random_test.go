@@ -172,7 +172,7 @@ func (w *world) dispatch(t *rapid.T) {
 	for range rapid.IntRange(1, 6).Draw(t, "ops") {
 		at := w.pickJob(t)
 		id := &api.AttemptID{Task: at.task, Job: at.job, Attempt: rapid.Uint32Range(0, 3).Draw(t, "attempt")}
-		kind := rapid.IntRange(0, 9).Draw(t, "kind")
+		kind := rapid.IntRange(0, 11).Draw(t, "kind")
 		if v, err := Read(w.leader.db, at.task); err == nil && kind < 3 {
 			if job, err := v.Job(at.job); err == nil {
 				id.Attempt = job.NextAttempt
@@ -183,6 +183,8 @@ func (w *world) dispatch(t *rapid.T) {
 		switch {
 		case kind <= 3:
 			ops = append(ops, bindOp(id, rapid.Uint64Range(0, 2).Draw(t, "pilot")))
+		case kind > 9:
+			ops = append(ops, raceOp(id, id.GetAttempt()+rapid.Uint32Range(0, 3).Draw(t, "later")))
 		case kind <= 5:
 			r := &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}
 			for step := range rapid.SampledFrom([]uint32{0, 0, 1, 2}).Draw(t, "skipped") {
@@ -387,9 +389,10 @@ func (w *world) checkJob(t *rapid.T, at jobID, job *Job) {
 	if job.Output().GetObject() != w.commits[at] || (job.State == Committed) != (w.commits[at] != "") {
 		t.Fatalf("job %v is %s with output %v, and the accepted commit is %q", at, job.State, job.Output(), w.commits[at])
 	}
-	if n := len(slices.DeleteFunc(slices.Clone(job.Earlier), func(r *Run) bool { return !r.Live() })); n > 1 || (n > 0) != (job.State == Running) {
+	if n := len(slices.DeleteFunc(slices.Clone(job.Earlier), func(r *Run) bool { return !r.Live() })); n > MaxRivals || (n > 0) != (job.State == Running) {
 		t.Fatalf("job %v is %s with %d live attempts", at, job.State, n)
 	}
+	checkRaces(t, job)
 	if job.State == Queued || job.State == Running || job.State == Held {
 		if w.ended[at] != "" {
 			t.Fatalf("job %v had ended, and is now %s", at, job.State)

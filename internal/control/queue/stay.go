@@ -49,7 +49,7 @@ func (s *step) creditSaved(t *task, h *History, i int, saved float64) {
 			before = max(before, other.GetSavedS(), other.GetAttempt().GetUsage().GetSavedS())
 		}
 	}
-	if a.GetOutcome() != api.Outcome_OUTCOME_STOPPED || a.GetUsage() != nil || run.GetSavedS() > 0 || !(saved > before) || day(a.GetEndedMs()) != day(s.now) {
+	if a.GetOutcome() != api.Outcome_OUTCOME_STOPPED || a.GetUsage() != nil || run.Racer() || run.GetSavedS() > 0 || !(saved > before) || day(a.GetEndedMs()) != day(s.now) {
 		return
 	}
 	run.SavedS, h.Runs[i] = saved, run
