@@ -46,21 +46,21 @@ func (s sample) within(other sample) bool {
 	return true
 }
 
-// eachTree visits the newest cycle of every tree in a folder and below it.
-func eachTree(dir riofs.Directory, prefix string, visit func(path string, key *riofs.Key)) {
+// eachObject visits the newest cycle of every object in a folder and below it, among the objects and folders that count.
+func eachObject(dir riofs.Directory, prefix string, counts func(*riofs.Key) bool, visit func(path string, key *riofs.Key)) {
 	const deepest = 16
 	newest := map[string]*riofs.Key{}
 	for _, key := range dir.Keys() {
-		if found := newest[key.Name()]; found == nil || cycle(key) > cycle(*found) {
+		if found := newest[key.Name()]; counts(&key) && (found == nil || cycle(key) > cycle(*found)) {
 			newest[key.Name()] = &key
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(newest)) {
-		if key := newest[name]; isTree(*key) {
+		if key := newest[name]; key.ClassName() != folderClass {
 			visit(prefix+name, key)
-		} else if key.ClassName() == "TDirectoryFile" && strings.Count(prefix, "/") < deepest {
+		} else if strings.Count(prefix, "/") < deepest {
 			if inner, err := key.Object(); err == nil {
-				eachTree(inner.(riofs.Directory), prefix+name+"/", visit)
+				eachObject(inner.(riofs.Directory), prefix+name+"/", counts, visit)
 			}
 		}
 	}
@@ -131,7 +131,8 @@ func trees(r io.ReaderAt, size int64, wanted []tree) (list []tree, err error) {
 	if err != nil {
 		return nil, err
 	}
-	eachTree(file, "", func(path string, key *riofs.Key) {
+	counts := func(key *riofs.Key) bool { return isTree(*key) || key.ClassName() == folderClass }
+	eachObject(file, "", counts, func(path string, key *riofs.Key) {
 		t := tree{Path: path}
 		func() {
 			defer func() { _ = recover() }() // one that cannot be counted is passed over

@@ -25,9 +25,11 @@ const (
 	helperMemory = 2 << 30
 	helperIdle   = 3 * time.Second
 	maxRead      = 256 << 20
+	// briefly is how long a helper may work on a question whose answer only saves time.
+	briefly = 10 * time.Second
 )
 
-// BadFileError says why a file has no count. It is the fault of the file, or of the tree's name.
+// BadFileError says why a file gives no answer. It is the fault of the file, or of the tree's name.
 type BadFileError string
 
 func (e BadFileError) Error() string { return string(e) }
@@ -49,11 +51,17 @@ type (
 		Tree string // to count
 		List bool   // in place of that; see trees
 		Like []tree
+
+		Locate []selection // or in place of either
+		Learn  bool
+		Read   Ranges
 	}
 	reply struct {
 		Offset, Length int64
 		Entries        int64
 		Trees          []tree
+		Located        []Ranges
+		Learned        selection
 		Problem        string
 	}
 )
@@ -92,6 +100,24 @@ func (rd *Reader) ask(ctx context.Context, q question, fetch Fetch) (none reply,
 		return none, BadFileError(answer.Problem)
 	}
 	return answer, nil
+}
+
+// askBriefly gives up on a file that takes long to read, or has more than maxRead of descriptions. Waiting for its bytes does not count.
+func (rd *Reader) askBriefly(ctx context.Context, q question, fetch Fetch) (reply, error) {
+	const tooMuch = BadFileError("its description is too large")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	left, since, fetched := briefly, time.Now(), int64(0)
+	timer := time.AfterFunc(left, func() { cancel(tooMuch) })
+	defer timer.Stop()
+	return rd.ask(ctx, q, func(w io.Writer, offset, length int64) error {
+		timer.Stop()
+		if left, fetched = left-time.Since(since), fetched+length; fetched > maxRead {
+			return tooMuch
+		}
+		defer func() { since = time.Now(); timer.Reset(left) }()
+		return fetch(w, offset, length)
+	})
 }
 
 func (rd *Reader) take() (*helper, error) {
@@ -164,9 +190,14 @@ func init() { //nolint:gochecknoinits // see above
 		var r reply
 		var err error
 		exitIf(in.Decode(&q))
-		if file := (&remote{in: in, out: out, size: q.Size}); q.List {
+		switch file := (&remote{in: in, out: out, size: q.Size}); {
+		case q.List:
 			r.Trees, err = trees(file, q.Size, q.Like)
-		} else {
+		case q.Locate != nil:
+			r.Located, err = locate(file, q.Size, q.Locate)
+		case q.Learn:
+			r.Learned, err = learn(file, q.Size, q.Read)
+		default:
 			r.Entries, err = count(file, q.Size, q.Tree)
 		}
 		if err != nil {

@@ -71,27 +71,27 @@ func envelope(file *riofs.File, kind int64, at link) (cursor, error) {
 	return c, err
 }
 
-// clusterGroups returns the anchor in a key's data, and the groups that its footer lists.
-func clusterGroups(file *riofs.File, data []byte) (a anchor, groups []cursor, err error) {
+// clusterGroups returns the anchor in a key's data, and from its footer the schema's extension and the groups.
+func clusterGroups(file *riofs.File, data []byte) (a anchor, extension cursor, groups []cursor, err error) {
 	if _, err := binary.Decode(data, binary.BigEndian, &a); err != nil {
-		return a, nil, err
+		return a, nil, nil, err
 	}
 	if a.Epoch != 1 {
-		return a, nil, fmt.Errorf("it has RNTuple format %d.%d, and tess reads format 1", a.Epoch, a.Major)
+		return a, nil, nil, fmt.Errorf("it has RNTuple format %d.%d, and tess reads format 1", a.Epoch, a.Major)
 	}
 	footer, err := envelope(file, footerType, a.Footer)
 	if err != nil {
-		return a, nil, err
+		return a, nil, nil, err
 	}
 	footer.skipFlags()
-	footer.i64()   // the header's checksum
-	footer.frame() // the schema's extension
-	return a, footer.frames(), nil
+	footer.i64() // the header's checksum
+	extension = footer.frame()
+	return a, extension, footer.frames(), nil
 }
 
 // countRNTuple adds up the cluster groups.
 func countRNTuple(file *riofs.File, data []byte) (entries int64, _ error) {
-	_, groups, err := clusterGroups(file, data)
+	_, _, groups, err := clusterGroups(file, data)
 	for _, group := range groups {
 		first, span := group.i64(), group.i64()
 		if first != entries || span < 0 {
@@ -102,30 +102,115 @@ func countRNTuple(file *riofs.File, data []byte) (entries int64, _ error) {
 	return entries, err
 }
 
+// schema returns the header's lists of fields, columns and aliases.
+func schema(file *riofs.File, a anchor) (cursor, error) {
+	header, err := envelope(file, headerType, a.Header)
+	if err != nil {
+		return nil, err
+	}
+	header.skipFlags()
+	_, _, _ = header.text(), header.text(), header.text() // name, description and writer
+	return header, nil
+}
+
+// pageLists returns a group's clusters. Each has a count of columns, and a frame of pages for each.
+func pageLists(file *riofs.File, group cursor) ([]cursor, error) {
+	group.take(8 + 8 + 4) // its entries and clusters
+	length := group.i64()
+	list, err := envelope(file, pageListType, group.locator(length))
+	if err != nil {
+		return nil, err
+	}
+	list.i64()   // the header's checksum
+	list.frame() // the clusters' entries
+	return list.frames(), nil
+}
+
+// readRNTuple gives top the fields of the RNTuple whose key has data. A field has the pages of all the format's columns that belong to it.
+func readRNTuple(top *column, file *riofs.File, data []byte) error {
+	a, extension, groups, err := clusterGroups(file, data)
+	if err != nil {
+		return err
+	}
+	header, err := schema(file, a)
+	if err != nil {
+		return err
+	}
+	owners := readFields(top, header, extension)
+	for _, group := range groups {
+		clusters, err := pageLists(file, group)
+		if err != nil {
+			return err
+		}
+		for _, cluster := range clusters {
+			for _, owner := range owners[:cluster.i32()] {
+				pages := cluster.frame()
+				for range pages.i32() {
+					hasChecksum, at := pages.i32() < 0, pages.locator(0)
+					if hasChecksum {
+						at.Stored += 8
+					}
+					owner.chunks = append(owner.chunks, Range{int64(at.Seek), int64(at.Seek + at.Stored)})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// readFields gives top the fields of some schemas, and returns the field of each of the format's columns.
+func readFields(top *column, schemas ...cursor) (owners []*column) {
+	var fields []*column
+	for _, lists := range schemas {
+		if len(lists) == 0 {
+			continue
+		}
+		for _, field := range lists.frames() {
+			id, name := field.field()
+			parent := top
+			if id != int64(len(fields)) {
+				parent = fields[id]
+			}
+			fields = append(fields, &column{name: name})
+			parent.adopt(fields[len(fields)-1])
+		}
+		for _, stored := range lists.frames() {
+			stored.take(2 + 2) // its type and width
+			owners = append(owners, fields[stored.i32()])
+		}
+		for _, alias := range lists.frames() {
+			source, projected := owners[alias.i32()], fields[alias.i32()]
+			projected.needs = append(projected.needs, source)
+		}
+	}
+	return owners
+}
+
+// field takes the start of a field's description. One at the top is its own parent.
+func (c *cursor) field() (parent int64, name string) {
+	c.take(4 + 4) // its versions
+	parent = c.i32()
+	c.take(2 + 2) // its role and flags
+	return parent, c.text()
+}
+
 // addRNTuple adds the first page of each field that holds a number or an array of them.
 func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
 	data, err := key.Bytes()
 	if err != nil {
 		return err
 	}
-	a, groups, err := clusterGroups(file, data)
+	a, _, groups, err := clusterGroups(file, data)
 	if err != nil {
 		return err
 	}
-	group := groups[0]
-	group.take(8 + 8 + 4) // its entries and clusters
-	length := group.i64()
-	header, headerErr := envelope(file, headerType, a.Header)
-	pageList, err := envelope(file, pageListType, group.locator(length))
+	header, headerErr := schema(file, a)
+	clusters, err := pageLists(file, groups[0])
 	if err := cmp.Or(headerErr, err); err != nil {
 		return err
 	}
-	pageList.i64()   // the header's checksum
-	pageList.frame() // the clusters' entries
-	cluster := pageList.frames()[0]
+	cluster := clusters[0]
 	cluster.i32() // how many columns follow
-	header.skipFlags()
-	_, _, _ = header.text(), header.text(), header.text() // name, description and writer
 	names := fieldNames(header.frames())
 	for _, column := range header.frames() {
 		kind, width, field := column.u16(), int64(column.u16()/8), column.i32()
@@ -161,16 +246,16 @@ func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
 // locator takes the place of bytes that unpack to a length.
 func (c *cursor) locator(length int64) link {
 	stored := c.i32()
+	if stored < 0 {
+		panic("it has a locator of an unusual kind")
+	}
 	return link{Seek: uint64(c.i64()), Stored: uint64(stored), Length: uint64(length)}
 }
 
 // fieldNames names each field as a tree would its branch: the items of an array have the array's name.
 func fieldNames(fields []cursor) (names []string) {
 	for id, field := range fields {
-		field.take(4 + 4) // its versions
-		parent := field.i32()
-		field.take(2 + 2) // its role and flags
-		name := field.text()
+		parent, name := field.field()
 		if parent != int64(id) {
 			name = strings.TrimSuffix(names[parent]+"."+name, "._0")
 		}

@@ -5,17 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
 
-	"go-hep.org/x/hep/groot/rbytes"
 	"go-hep.org/x/hep/groot/riofs"
 )
 
 // magic starts every ROOT file.
 const magic = "root"
+
+const folderClass = "TDirectoryFile"
 
 // MaxEntries keeps a count times a number of steps within an int64.
 const MaxEntries = 1 << 48
@@ -29,7 +29,7 @@ func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
 		return 0, err
 	}
 	// Without a cycle, uproot opens the highest and ROOT the first that is listed. They differ in a file that uproot has updated.
-	highest, err := find(file, tree, func(key, found riofs.Key) bool { return cycle(key) > cycle(found) })
+	highest, err := find(file, tree, newest)
 	if err != nil {
 		return 0, err
 	}
@@ -96,25 +96,40 @@ func (headed) Close() error { return nil }
 // open shows groot the file without its class descriptions. A count needs none, and groot
 // refuses those of a ROOT newer than itself.
 func open(r io.ReaderAt, size int64) (*riofs.File, error) {
-	const headerSize, firstLargeVersion = 64, 1_000_000
+	const headerSize = 64
 	h := headed{io.NewSectionReader(r, 0, size), make([]byte, headerSize)}
 	if _, err := h.SectionReader.ReadAt(h.header, 0); err != nil || string(h.header[:4]) != magic {
 		return nil, errors.New("it is not a ROOT file")
 	}
-	end, seekInfo := int64(binary.BigEndian.Uint32(h.header[12:])), h.header[37:41]
-	if binary.BigEndian.Uint32(h.header[4:]) >= firstLargeVersion {
-		end, seekInfo = int64(binary.BigEndian.Uint64(h.header[12:])), h.header[45:53]
-	}
+	end, seekInfo := headerFields(h.header)
 	if end > size {
 		return nil, fmt.Errorf("it is cut short: it has %d of %d bytes", size, end)
 	}
-	clear(seekInfo)
+	clear(h.header[seekInfo.Offset:seekInfo.End])
 	file, err := riofs.NewReader(h)
 	if err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}
 	return file, nil
 }
+
+// headerFields returns where a file ends, and which bytes of its header say where its class descriptions are.
+func headerFields(header []byte) (end int64, seekInfo Range) {
+	const firstLargeVersion = 1_000_000
+	if bigEndian(header[4:8]) >= firstLargeVersion {
+		return bigEndian(header[12:20]), Range{45, 53}
+	}
+	return bigEndian(header[12:16]), Range{37, 41}
+}
+
+func bigEndian(field []byte) int64 {
+	if len(field) == 4 {
+		return int64(binary.BigEndian.Uint32(field))
+	}
+	return int64(binary.BigEndian.Uint64(field))
+}
+
+func newest(key, found riofs.Key) bool { return cycle(key) > cycle(found) }
 
 func isTree(key riofs.Key) bool {
 	return slices.Contains([]string{"TTree", "TNtuple", "TNtupleD", rntupleClass}, key.ClassName())
@@ -132,7 +147,7 @@ func find(dir riofs.Directory, path string, better func(key, found riofs.Key) bo
 		}
 		if isTree(key) {
 			others = append(others, key.Name())
-		} else if key.ClassName() == "TDirectoryFile" {
+		} else if key.ClassName() == folderClass {
 			others = append(others, key.Name()+"/")
 		}
 	}
@@ -144,7 +159,7 @@ func find(dir riofs.Directory, path string, better func(key, found riofs.Key) bo
 		return nil, fmt.Errorf("it has no %s, only %s", first, strings.Join(others[:min(len(others), 10)], ", "))
 	case !deeper:
 		return found, nil
-	case found.ClassName() != "TDirectoryFile":
+	case found.ClassName() != folderClass:
 		return nil, fmt.Errorf("%s is a %s, not a folder", first, found.ClassName())
 	}
 	object, err := found.Object()
@@ -152,29 +167,4 @@ func find(dir riofs.Directory, path string, better func(key, found riofs.Key) bo
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}
 	return find(object.(riofs.Directory), rest, better)
-}
-
-// countTTree reads fEntries, the first member after a tree's base classes. Decoding the whole tree
-// would fail on any branch of a class that groot does not know.
-func countTTree(class string, data []byte) (int64, error) {
-	const bases = 4 // TNamed, TAttLine, TAttFill and TAttMarker
-	const anyVersion, oldestVersion, integersBy = -1, 5, 16
-	r := rbytes.NewRBuffer(data, nil, 0, nil)
-	if class != "TTree" {
-		r.ReadHeader(class, anyVersion)
-	}
-	version := r.ReadHeader("TTree", anyVersion).Vers
-	for range bases {
-		base := r.ReadHeader("", anyVersion)
-		r.SetPos(base.Pos + 4 + int64(base.Len))
-	}
-	if version < oldestVersion {
-		return 0, fmt.Errorf("it is a TTree of version %d, and tess reads %d and later", version, oldestVersion)
-	}
-	// Early versions, which Geant4 still writes, have a double. Read as an integer, any from 1 up is far more than a file can hold.
-	count := r.ReadI64()
-	if asDouble := math.Float64frombits(uint64(count)); version < integersBy && asDouble >= 1 {
-		count = int64(asDouble)
-	}
-	return count, r.Err()
 }
