@@ -245,6 +245,7 @@ func (s *Store) drop(seg *segment) {
 	s.forget(seg)
 	s.trash = append(s.trash, seg.name())
 	s.index.note(seg)
+	s.loseSelections(seg.file)
 	s.markDirty(seg.file)
 }
 

@@ -27,7 +27,7 @@ func fullStore(t *testing.T, patience time.Duration) (s *Store, files [6]testFil
 	}
 	used, _ := s.Usage()
 	must(t, s.Reserve(s.limit()-used))
-	s.Changes(10)
+	changes(s, 10)
 	s.Consult(patience)
 	return s, files
 }
@@ -35,7 +35,7 @@ func fullStore(t *testing.T, patience time.Duration) (s *Store, files [6]testFil
 // wantAsked checks that the store now asks to evict just these files, and counts none of them as warm.
 func wantAsked(t *testing.T, s *Store, want ...uint64) (told map[uint64]uint64) {
 	t.Helper()
-	ids, parts, evicting, _ := s.Changes(10)
+	ids, parts, evicting, _ := changes(s, 10)
 	told = map[uint64]uint64{}
 	for i, id := range ids {
 		told[id] = parts[i]
@@ -118,7 +118,7 @@ func TestOnlyACheckpointEvictsWhileTheLeaderIsSilent(t *testing.T) {
 	if unasked := s.Unasked(); unasked/(4*block) != 1 {
 		t.Errorf("%d bytes count as evicted without leave", unasked)
 	}
-	s.Changes(10)
+	changes(s, 10)
 	s.Settle(nil)
 	if silence := s.Silence(); silence > 0 {
 		t.Errorf("the leader has answered, and counts as silent for %s", silence)
@@ -194,7 +194,7 @@ func TestHeadroomSavesWritesTheWaitAndTakesNothingThatJobsWant(t *testing.T) {
 		}
 		must(t, testFile{id, block}.fillAll(s))
 		if id <= 100 || id%3 == 0 { // the leader's answers come late
-			s.Changes(100)
+			changes(s, 100)
 			s.Settle(nil)
 		}
 	}
@@ -237,7 +237,7 @@ func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 				phase = (phase + 1) % 3
 				switch phase {
 				case 1:
-					ids, parts, evicting, _ = s.Changes(1 + random.IntN(20))
+					ids, parts, evicting, _ = changes(s, 1+random.IntN(20))
 				case 2:
 					retained = slices.DeleteFunc(evicting, func(id uint64) bool { return !bound[files[id]] })
 					for i, id := range ids {

@@ -84,7 +84,7 @@ func (x *index) load() error {
 			break
 		}
 		n := entryLen(int(le.Uint16(b[4:])))
-		if version := le.Uint16(b); version != indexVersion && version != firstIndexVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
+		if version := le.Uint16(b); version != indexVersion && version != firstIndexVersion && version != selectionsVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
 			n = 1
 			skipped++
 		}
@@ -103,6 +103,10 @@ func (x *index) apply(b []byte) bool {
 	segmentBlocks, first := int64(le.Uint16(b[2:])), int64(le.Uint32(b[6:]))
 	id, nonce, body := le.Uint64(b[10:]), le.Uint64(b[26:]), b[entryHeader:]
 	if id == 0 && len(body) == 0 { // the end of a closed store's log
+		return true
+	}
+	if le.Uint16(b) == selectionsVersion {
+		s.applySelections(id, nonce, body)
 		return true
 	}
 	// A store that has been resized keeps the segments that it began with, while they are small enough.
@@ -217,6 +221,9 @@ func (x *index) rewrite() error {
 			if seg != nil {
 				buf.Write(x.appendEntry(buf.AvailableBuffer(), seg))
 			}
+		}
+		if f.sparse != nil {
+			buf.Write(appendSelections(buf.AvailableBuffer(), f))
 		}
 	}, write)
 	write()

@@ -62,7 +62,7 @@ func TestWarmthAndTheIndexFollowWhatIsHeld(t *testing.T) {
 	s = open(t, dir, 1<<40)
 	defer s.Close()
 	s.Retell()
-	ids, parts, _, _ := s.Changes(100)
+	ids, parts, _, _ := changes(s, 100)
 	for i, id := range ids {
 		if parts[i] != want[id] {
 			t.Errorf("file %d: parts %x, want %x", id, parts[i], want[id])

@@ -131,5 +131,6 @@ func (s *Store) dropBlock(seg *segment, block int64, writes uint32) {
 	s.setLayout(seg, seg.layout.mark(block-seg.first(), false))
 	s.damaged++
 	s.index.note(seg)
+	s.loseSelections(seg.file)
 	s.markDirty(seg.file)
 }

@@ -78,7 +78,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 			began = time.Now()
 			s.Retell()
 			for more := true; more; {
-				_, _, _, more = s.Changes(50_000)
+				_, _, _, more = changes(s, 50_000)
 			}
 			took := time.Since(began)
 			close(stop)

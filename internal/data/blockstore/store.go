@@ -89,8 +89,9 @@ type file struct {
 	segments []*segment // by number; nil where nothing is stored
 	stored   int32      // segments that are not nil
 	handles  int32
-	passing  int32  // its blocks in the passthrough, and the Writers that bring more
-	told     uint64 // the parts that Changes last returned
+	passing  int32   // its blocks in the passthrough, and the Writers that bring more
+	told     uint64  // the parts that Changes last returned
+	sparse   *sparse // nil unless it has been ordered by column
 	replaced bool
 }
 

@@ -33,6 +33,12 @@ func open(t *testing.T, dir string, capacity int64) *Store {
 	return s
 }
 
+func changes(s *Store, limit int) (ids, parts, evicting []uint64, more bool) {
+	var req api.TellRequest
+	more = s.Changes(&req, limit)
+	return req.GetFiles(), req.GetParts(), req.GetEvicting(), more
+}
+
 // The store takes its callers' word that blocks are verified, so these need no real hashes.
 type testFile struct {
 	id   uint64
@@ -229,7 +235,7 @@ func TestDamagedSecretEmptiesTheStore(t *testing.T) {
 	s = open(t, dir, 1<<30)
 	defer s.Close()
 	s.Retell()
-	if ids, _, _, _ := s.Changes(10); len(ids) > 0 || f.held(t, s) > 0 {
+	if ids, _, _, _ := changes(s, 10); len(ids) > 0 || f.held(t, s) > 0 {
 		t.Error("blocks that no reader could open are still held")
 	}
 }
@@ -299,7 +305,7 @@ func TestChangesGivesWholeParts(t *testing.T) {
 	f := testFile{7, 128 * block}
 	want := func(parts ...uint64) {
 		t.Helper()
-		if _, got, _, _ := s.Changes(10); len(got) != len(parts) || len(got) > 0 && got[0] != parts[0] {
+		if _, got, _, _ := changes(s, 10); len(got) != len(parts) || len(got) > 0 && got[0] != parts[0] {
 			t.Fatalf("got parts %x, want %x", got, parts)
 		}
 	}

@@ -3,16 +3,17 @@ package blockstore
 import (
 	"runtime"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 )
 
 // Changed receives a value when Changes may have something to say.
 func (s *Store) Changed() <-chan struct{} { return s.changed }
 
-// Changes returns up to limit files whose held parts differ from what it last said of them, with those parts, and whether
+// Changes adds to req up to limit files whose held parts or selections differ from what it last said of them, and reports whether
 // more files are waiting. Evicting lists those of them whose parts leave out segments that it asks leave to evict.
 // Call Settle with the leader's answer, or Retell if the leader did not take them, before calling it again.
-func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
+func (s *Store) Changes(req *api.TellRequest, limit int) (more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	batch := make([]uint64, 0, min(limit, len(s.dirty)))
@@ -34,16 +35,19 @@ func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
 		if f := s.files[id]; f != nil {
 			asks := f.ask()
 			now = s.heldParts(f)
+			sparse, news := f.tellSparse(now)
 			if asks {
-				evicting = append(evicting, id)
-			} else if now == f.told && now != 0 { // a file that was forgotten and made anew has told == 0, so "none" is always said
+				req.Evicting = append(req.Evicting, id)
+			} else if !news && now == f.told && (now != 0 || sparse != nil) { // a file that was forgotten and made anew has told == 0, so "none" is always said
 				continue
 			}
-			f.told = now
+			if f.told = now; sparse != nil {
+				req.Sparse = append(req.Sparse, sparse)
+			}
 		}
-		ids, parts = append(ids, id), append(parts, now)
+		req.Files, req.Parts = append(req.Files, id), append(req.Parts, now)
 	}
-	return ids, parts, evicting, more
+	return more
 }
 
 // Retell makes Changes report every stored file again, and ask again for every eviction.
@@ -55,7 +59,9 @@ func (s *Store) Retell() {
 }
 
 func (s *Store) retell(f *file) {
-	f.told = 0
+	if f.told = 0; f.sparse != nil {
+		f.sparse.told = false
+	}
 	s.markDirty(f)
 }
 

@@ -46,18 +46,18 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 			}
 		}()
 	}
-	return c.sendOpened(ctx, file, req, out)
+	if err := out.Begin(file.Content()); err != nil {
+		return err
+	}
+	return c.eachOpened(ctx, file, req.First, req.First+req.Count, out.Block)
 }
 
-// sendOpened decrypts the stored records, which are under this cache's own key, and proves each block before it leaves.
-func (c *Cache) sendOpened(ctx context.Context, file *blockstore.Handle, req content.Request, out *content.Sender) error {
+// eachOpened decrypts the stored records, which are under this cache's own key, and proves each block before it is used.
+func (c *Cache) eachOpened(ctx context.Context, file *blockstore.Handle, at, end int64, use func(content.Block) error) error {
 	buf := c.buffers.Get().(*readBuffer)
 	defer c.buffers.Put(buf)
 	known := file.Content()
-	if err := out.Begin(known); err != nil {
-		return err
-	}
-	for at, end := req.First, req.First+req.Count; at < end; {
+	for at < end {
 		if err := c.reads.Take(ctx); err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (c *Cache) sendOpened(ctx context.Context, file *blockstore.Handle, req con
 			length := sealed.RecordLen(known.Size, at)
 			b, err := cipher.Open(records[:length], known, at)
 			if err == nil {
-				err = out.Block(b)
+				err = use(b)
 			}
 			if err != nil {
 				return err

@@ -26,6 +26,8 @@ type planner struct {
 	mu          sync.Mutex
 	seq         uint64
 	parts       map[uint64]uint64 // nil until a snapshot comes
+	sparse      map[uint64]*api.Sparse
+	measured    []*api.Measured
 	unavailable []*api.Unavailable
 	staged      []*api.Staged // as of the last snapshot
 	bound       uint64        // a file that it retains, and never pins
@@ -46,7 +48,7 @@ func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if req.GetReset_() {
-		p.parts, p.staged = map[uint64]uint64{}, req.GetStaged()
+		p.parts, p.sparse, p.staged = map[uint64]uint64{}, map[uint64]*api.Sparse{}, req.GetStaged()
 	} else if p.parts == nil || req.GetSeq() != p.seq+1 {
 		return &api.TellResponse{NeedSnapshot: true}, nil
 	}
@@ -56,9 +58,15 @@ func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 		if id == p.bound && slices.Contains(req.GetEvicting(), id) {
 			resp.Retained = append(resp.Retained, id)
 		} else {
-			p.parts[id] = req.GetParts()[i]
+			p.parts[id], p.sparse[id] = req.GetParts()[i], nil
 		}
 	}
+	for _, s := range req.GetSparse() {
+		if !slices.Contains(resp.GetRetained(), s.GetFile()) {
+			p.sparse[s.GetFile()] = s
+		}
+	}
+	p.measured = append(p.measured, req.GetMeasured()...)
 	return resp, nil
 }
 

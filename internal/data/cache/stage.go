@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"iter"
 	"maps"
 	"math"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/rootfile"
 )
 
 // maxStaging bounds the files being staged at once. More than one or two are only when
@@ -25,8 +27,9 @@ const longRoundTrip = 20 * time.Millisecond
 // stager fetches what the planner orders, in order, one file after another from each source.
 // Sources go side by side, so that one whose path is slower than the link leaves the rest of the link to the others.
 type stager struct {
-	cache *Cache
-	wake  chan struct{}
+	cache   *Cache
+	locator *locator
+	wake    chan struct{}
 
 	mu          sync.Mutex
 	queue       []*order
@@ -39,11 +42,11 @@ type stager struct {
 
 type filled struct {
 	file, parts uint64
-	size        int64
+	size, bytes int64
 	at          time.Time
 }
 
-// order is guarded by stager.mu, except that tries belongs to the goroutine that stages it, and lacking guards itself.
+// order is guarded by stager.mu, except that tries and came belong to the goroutine that stages it, and lacking guards itself.
 type order struct {
 	*api.Stage
 	source    string
@@ -51,12 +54,16 @@ type order struct {
 	notBefore time.Time
 	tries     tries
 	failure   error // of its last pass
+	// An order by column has the first until its first pass, and then the second, unless the file is to be staged whole after all.
+	unlocated []*api.Selection
+	ranges    rootfile.Ranges
+	came      int64 // bytes of such an order
 	// lacking names the caches of FromRegion that have failed this pass, so that each costs a round trip once and not for every run.
 	lacking sync.Map
 }
 
 func newStager(c *Cache) *stager {
-	return &stager{cache: c, wake: make(chan struct{}, 1), leading: map[string]bool{}, delayed: map[uint64]bool{}}
+	return &stager{cache: c, locator: newLocator(), wake: make(chan struct{}, 1), leading: map[string]bool{}, delayed: map[uint64]bool{}}
 }
 
 func (s *stager) obey(orders *api.OrdersResponse) {
@@ -64,6 +71,7 @@ func (s *stager) obey(orders *api.OrdersResponse) {
 	for _, id := range orders.GetUnstage() {
 		unstage[id] = true
 	}
+	s.locator.define(orders)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.queue = slices.DeleteFunc(s.queue, func(o *order) bool {
@@ -77,7 +85,7 @@ func (s *stager) obey(orders *api.OrdersResponse) {
 		return dropped
 	})
 	for _, stage := range orders.GetStage() {
-		o := &order{Stage: stage, source: "region " + stage.GetFromRegion()}
+		o := &order{Stage: stage, source: "region " + stage.GetFromRegion(), unlocated: s.locator.definitions(stage.GetSelections())}
 		if _, servers := s.cache.sources(stage.GetFile()); stage.GetFromRegion() == "" && len(servers) > 0 {
 			o.source = sourceOf(servers[0])
 		}
@@ -107,9 +115,13 @@ func (s *stager) run(ctx context.Context) error {
 			delete(s.leading, o.source)
 			signal(s.wake)
 		})
+		if o.unlocated != nil { // it does not lead
+			pass = func() {}
+		}
 		staging.Go(func() {
 			defer pass()
-			s.finish(o, s.stage(orderCtx, o, pass))
+			located, err := s.stage(orderCtx, o, pass)
+			s.finish(o, located, err)
 		})
 	}
 	return nil
@@ -118,30 +130,38 @@ func (s *stager) run(ctx context.Context) error {
 func (s *stager) next(ctx context.Context) (*order, context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	now := time.Now()
-	at := slices.IndexFunc(s.queue, func(o *order) bool { return o.cancel == nil && !s.leading[o.source] && !now.Before(o.notBefore) })
+	now, ahead := time.Now(), map[string]int{}
+	at := slices.IndexFunc(s.queue, func(o *order) bool {
+		due := o.cancel == nil && !now.Before(o.notBefore)
+		if due && o.ranges != nil || o.cancel != nil && o.unlocated != nil && !s.delayed[o.GetFile().GetId()] {
+			ahead[o.source]++
+		}
+		return due && (o.unlocated == nil && !s.leading[o.source] || o.unlocated != nil && ahead[o.source] < locateAhead)
+	})
 	if at < 0 || s.active >= min(maxStaging+len(s.delayed), maxStarted) {
 		return nil, nil
 	}
 	o := s.queue[at]
 	ctx, o.cancel = context.WithCancel(ctx)
 	s.active++
-	s.leading[o.source] = true
+	if o.unlocated == nil {
+		s.leading[o.source] = true
+	}
 	return o, ctx
 }
 
-// stage makes one pass over an order's parts, and calls pass once the next order may have the link.
-func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
+// stage makes one pass over an order, and calls pass once the next order may have the link.
+func (s *stager) stage(ctx context.Context, o *order, pass func()) (located rootfile.Ranges, _ error) {
 	entry := o.GetFile()
 	if err := checkSize(entry); err != nil {
-		return err
+		return nil, err
 	}
 	want, known := s.cache.relogged.content(entry)
 	if !known {
 		pass()
 		var err error
 		if want, err = s.cache.relog(ctx, entry, false); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	file := s.cache.Blocks.File(entry.GetId(), want)
@@ -151,47 +171,97 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 		pass()
 		s.cache.awaitHash(entry)
 	}
+	p := &stagingPass{s.cache, o, file, pass}
+	if o.unlocated == nil && o.ranges == nil {
+		return nil, p.fetch(ctx, partsOf(entry.GetSize(), o.GetParts()))
+	}
+	before := file.ByColumn()
+	defer func() { o.came += max(file.ByColumn()-before, 0) }()
+	if o.unlocated != nil {
+		return s.locator.locate(ctx, p)
+	}
+	if err := p.fetch(ctx, blocksOf(o.ranges)); err != nil || file.Hold(o.GetSelections(), blocksOf(o.ranges)) {
+		return nil, err
+	}
+	return nil, errLostMeanwhile
+}
+
+// partsOf is blocksOf for a mask of 64ths.
+func partsOf(size int64, parts uint64) iter.Seq2[int64, int64] {
+	return func(yield func(from, end int64) bool) {
+		for rest := parts; rest != 0; {
+			var from, count int64
+			if from, count, rest = content.FirstParts(size, rest); !yield(from, from+count) {
+				return
+			}
+		}
+	}
+}
+
+// A stagingPass is one try at an order.
+type stagingPass struct {
+	cache *Cache
+	order *order
+	file  *blockstore.Handle
+	pass  func() // lets the next order have the link
+}
+
+// fetch returns once runs of blocks are stored, and passes the link on as soon as they are all on it.
+func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64]) error {
+	c, entry := p.cache, p.order.GetFile()
 	var runs []*run
+	var queued int64 // blocks of those that may have yet to be launched
 	drain := func() error {
-		pass()
+		p.pass()
 		for ; len(runs) > 0; runs = runs[1:] {
-			if err := runs[0].await(ctx, file, runs[0].end-1, nil); err != nil {
+			if err := runs[0].await(ctx, p.file, runs[0].end-1, nil); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	for parts := o.GetParts(); parts != 0; {
-		var from, count int64
-		from, count, parts = content.FirstParts(entry.GetSize(), parts)
-		for end := from + count; from < end; {
-			r, err := s.cache.claim(file, entry, from, end, math.MaxInt64, blockstore.Patient, o.tries.failures) // more orders will follow
+	launch := func() error {
+		for _, r := range runs {
+			select {
+			case <-r.launched:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		queued, runs = 0, slices.DeleteFunc(runs, (*run).complete)
+		if slices.ContainsFunc(runs, func(r *run) bool { return r.stalled.Load() }) {
+			return drain()
+		}
+		return nil
+	}
+	for from, end := range blocks {
+		for from < end {
+			r, err := c.claim(p.file, entry, from, end, math.MaxInt64, blockstore.Patient, p.order.tries.failures) // more orders will follow
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
-				s.cache.Blocks.AwaitAnswer(ctx)
+				c.Blocks.AwaitAnswer(ctx)
 				continue
 			} else if err != nil {
 				return err
 			} else if r == nil {
 				break
 			}
-			select {
-			case <-r.launched:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-			from, runs = r.end, append(slices.DeleteFunc(runs, (*run).complete), r)
-			if slices.ContainsFunc(runs, func(r *run) bool { return r.stalled.Load() }) {
-				if err := drain(); err != nil {
+			from, runs, queued = r.end, append(runs, r), queued+r.end-r.first
+			// A column's runs are short, and would leave the link idle if each waited for the last one's turn.
+			if stride, _ := c.stride(entry, aheadWindows); queued >= stride.length || from < end {
+				if err := launch(); err != nil {
 					return err
 				}
 			}
 		}
 	}
+	if err := launch(); err != nil {
+		return err
+	}
 	return drain()
 }
 
-// finish removes an order from the queue, or leaves it in its place to be tried again.
-func (s *stager) finish(o *order, err error) {
+// finish removes an order from the queue, or leaves it in its place for another pass.
+func (s *stager) finish(o *order, located rootfile.Ranges, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer signal(s.wake)
@@ -207,8 +277,15 @@ func (s *stager) finish(o *order, err error) {
 			return
 		}
 		s.unavailable = append(s.unavailable, &api.Unavailable{File: o.GetFile().GetId(), Reason: err.Error()})
+	} else if o.unlocated != nil {
+		o.unlocated, o.ranges = nil, located
+		return
 	} else if o.GetFromRegion() == "" {
-		s.filled = append(s.filled[max(0, len(s.filled)+1-tellPage):], filled{o.GetFile().GetId(), o.GetParts(), o.GetFile().GetSize(), time.Now()})
+		f := filled{file: o.GetFile().GetId(), parts: o.GetParts(), size: o.GetFile().GetSize(), at: time.Now()}
+		if o.ranges != nil {
+			f.parts, f.bytes = 0, o.came
+		}
+		s.filled = append(s.filled[max(0, len(s.filled)+1-tellPage):], f)
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(other *order) bool { return other == o })
 	delete(s.delayed, o.GetFile().GetId())
@@ -263,7 +340,7 @@ func (s *stager) history() (staged []*api.Staged) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, f := range s.filled {
-		staged = append(staged, &api.Staged{File: f.file, Size: f.size, Parts: f.parts, AgeS: time.Since(f.at).Seconds()})
+		staged = append(staged, &api.Staged{File: f.file, Size: f.size, Parts: f.parts, Bytes: f.bytes, AgeS: time.Since(f.at).Seconds()})
 	}
 	return staged
 }

@@ -32,15 +32,14 @@ func (c *Cache) tell(ctx context.Context) error {
 			<-tick.C
 		}
 		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable(), Delayed: c.stager.delayedFiles()}
-		req.Failing = c.stager.failing()
+		req.Failing, req.Measured = c.stager.failing(), c.stager.locator.takeMeasured()
 		if reset {
 			c.Blocks.Retell()
 			req.Staged = c.stager.history()
 		}
-		var more bool
-		req.Files, req.Parts, req.Evicting, more = c.Blocks.Changes(tellPage)
+		more := c.Blocks.Changes(req, tellPage)
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
-		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
+		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable())+len(req.GetMeasured()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
 		quiet := time.Since(told)
 		if news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
 			resp := persist(ctx, c, 0, leader.Tell, req)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -31,8 +32,14 @@ type selection struct {
 	Columns []string
 }
 
-// alone ends a name that stands for a collection's sizes, without its members.
-const alone = "/."
+const (
+	// alone ends a name that stands for a collection's sizes, without its members.
+	alone = "/."
+	// firstChunks is the name for the first chunk of every column. Unless told which branches to expect, ROOT reads them all.
+	firstChunks = "(first baskets)"
+	// rntupleBuffer is how much ROOT reads at a time while it looks for an RNTuple.
+	rntupleBuffer = 128 << 10
+)
 
 // A column is a branch of a TTree or a field of an RNTuple.
 type column struct {
@@ -63,6 +70,9 @@ func (c *column) below(list []*column) []*column {
 	return list
 }
 
+// unnamed matches the fields of an RNTuple that stand for a collection's items, or for a base class.
+var unnamed = regexp.MustCompile(`(\.:?_\d+)+\.`)
+
 // An object is what a key holds. Only a tree has columns.
 type object struct {
 	record  Ranges // all that is read to open it
@@ -85,6 +95,16 @@ func (o *object) matching(name string) (found []*column) {
 	return found
 }
 
+// firstChunks returns that of each column, except for some.
+func (o *object) firstChunks(except map[*column]bool) (chunks Ranges) {
+	for _, c := range o.columns {
+		if len(c.chunks) > 0 && !except[c] {
+			chunks = append(chunks, c.chunks[0])
+		}
+	}
+	return chunks
+}
+
 // A layout is an open file, and the objects of it that have been read.
 type layout struct {
 	io.ReaderAt
@@ -96,7 +116,8 @@ type layout struct {
 }
 
 func (l *layout) ReadAt(p []byte, offset int64) (int, error) {
-	l.reads = append(l.reads, Range{offset, offset + int64(len(p))})
+	const margin = 64 // readers take a few bytes beside a description
+	l.reads = append(l.reads, Range{max(offset-margin, 0), min(offset+int64(len(p))+margin, l.size)})
 	return l.ReaderAt.ReadAt(p, offset)
 }
 
@@ -131,6 +152,7 @@ func (l *layout) object(key *riofs.Key) (*object, error) {
 		data, err := key.Bytes()
 		if err == nil && key.ClassName() == rntupleClass {
 			err = readRNTuple(o.top, l.file, data)
+			l.reads = append(l.reads, Range{0, min(rntupleBuffer, l.size)}, Range{key.SeekKey(), min(key.SeekKey()+rntupleBuffer, l.size)})
 		} else if err == nil {
 			err = readTTree(o.top, key, data)
 		}
@@ -140,7 +162,7 @@ func (l *layout) object(key *riofs.Key) (*object, error) {
 	}
 	o.record, o.columns = append(l.takeReads(), recordOf(key)), o.top.below(nil)
 	for _, c := range o.columns {
-		for _, name := range slices.Compact([]string{c.name, c.path("/"), c.path("."), strings.ReplaceAll(c.path("."), "._0", "")}) {
+		for _, name := range slices.Compact([]string{c.name, c.path("/"), c.path("."), unnamed.ReplaceAllString(c.path("."), ".")}) {
 			o.named[name] = append(o.named[name], c)
 		}
 	}
@@ -212,6 +234,9 @@ func (l *layout) locate(s selection) (ranges Ranges, _ error) {
 		}
 		if !taken[o.top] {
 			taken[o.top], ranges = true, append(ranges, o.record...)
+		}
+		if name == firstChunks {
+			ranges = append(ranges, o.firstChunks(nil)...)
 		}
 		name, only := strings.CutSuffix(name, alone)
 		for _, c := range o.matching(name) {

@@ -28,7 +28,15 @@ func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
 	}
 	read = read.Merge()
 	opened := func(key *riofs.Key) bool {
-		return read.Cover(Range{key.SeekKey() + int64(key.KeyLen()), key.SeekKey() + int64(key.KeyLen()) + min(int64(key.Nbytes()-key.KeyLen()), wholeOr(key))})
+		const folderFields = 30 // a reader may leave the spare room after them
+		data := recordOf(key)
+		if data.Offset += int64(key.KeyLen()); key.ClassName() == folderClass {
+			data.End = data.Offset + folderFields
+		}
+		return read.Cover(data)
+	}
+	wasRead := func(chunk Range) bool { // uproot leaves a page's checksum
+		return read.Cover(Range{chunk.Offset, max(chunk.End-pageChecksum, chunk.Offset+1)})
 	}
 	names, most := map[string][]string{}, int64(0)
 	eachObject(l.file, "", opened, func(path string, key *riofs.Key) {
@@ -37,8 +45,11 @@ func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
 			err = failure
 			return
 		}
-		wanted, bytes := o.wanted(read)
-		if names[path] = o.names(o.top, wanted); bytes > most {
+		wanted, bytes := o.wanted(wasRead)
+		if names[path] = o.names(o.top, wanted); mostly(wasRead, o.firstChunks(wanted)) {
+			names[path] = append(names[path], firstChunks)
+		}
+		if bytes > most {
 			s.Tree, most = path, bytes
 		}
 	})
@@ -65,29 +76,37 @@ func wholeOr(key *riofs.Key) int64 {
 	return math.MaxInt64
 }
 
-// wanted returns the columns that a program asked for, and their size. Readers take more than that. ROOT takes the first
-// basket of every branch until it has learnt which are used, and all readers take what lies between two near baskets.
-// So first chunks count only if no other was read, and a column counts if half was read of what it has in the stretch of the file that was.
-func (o *object) wanted(read Ranges) (wanted map[*column]bool, bytes int64) {
+// wanted returns the columns that a program asked for, and their size. Readers take more than that: the first chunks, and
+// what lies between two chunks that are near each other. So first chunks count only if no other was read, and a column
+// counts if half was read of what it has in the stretch of the file that was.
+func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, bytes int64) {
+	later := func(c *column) Ranges { // equal pages are stored once
+		return slices.DeleteFunc(slices.Clone(c.chunks), func(chunk Range) bool { return chunk == c.chunks[0] })
+	}
 	stretch := Range{Offset: math.MaxInt64}
 	for _, c := range o.columns {
-		for i, chunk := range c.chunks {
-			if i > 0 && chunk != c.chunks[0] && read.Cover(chunk) {
+		for _, chunk := range later(c) {
+			if wasRead(chunk) {
 				stretch = Range{min(stretch.Offset, chunk.Offset), max(stretch.End, chunk.End)}
 			}
 		}
 	}
 	wanted = map[*column]bool{}
 	for _, c := range o.columns {
-		judged := slices.DeleteFunc(slices.Clone(c.chunks), func(chunk Range) bool { return chunk == c.chunks[0] || !Ranges{stretch}.Cover(chunk) })
-		if stretch.End == 0 || len(slices.Compact(slices.Clone(c.chunks))) == 1 {
+		judged := slices.DeleteFunc(later(c), func(chunk Range) bool { return !Ranges{stretch}.Cover(chunk) })
+		if stretch.End == 0 || len(later(c)) == 0 {
 			judged = c.chunks[:min(len(c.chunks), 1)]
 		}
-		if unread := slices.DeleteFunc(slices.Clone(judged), read.Cover); len(judged) > 0 && 2*len(unread) <= len(judged) {
+		if mostly(wasRead, judged) {
 			wanted[c], bytes = true, bytes+c.chunks.Bytes()
 		}
 	}
 	return wanted, bytes
+}
+
+// mostly reports whether there are chunks, and at least half of their bytes were read.
+func mostly(wasRead func(Range) bool, chunks Ranges) bool {
+	return len(chunks) > 0 && 2*slices.DeleteFunc(slices.Clone(chunks), wasRead).Bytes() <= chunks.Bytes()
 }
 
 // names returns names that select the wanted columns below one. A name stands for all below it, and brings its ancestors' own chunks.

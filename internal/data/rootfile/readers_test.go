@@ -109,9 +109,13 @@ func TestRealReadersReadWhatIsLocatedAndTeachIt(t *testing.T) {
 		for i, how := range []string{"as named", fmt.Sprint("as learnt, ", learned)} {
 			missed := slices.Concat(located[i], r.read).Merge().Bytes() - located[i].Bytes()
 			t.Logf("%s: read %d, located %d and missed %d of %d bytes, %.200s", name, r.read.Bytes(), located[i].Bytes(), missed, file.Size, how)
-			// uproot needs no counters, and those may be all that is located in vain.
-			if missed > 0 || located[i].Bytes() > r.read.Bytes()*5/4 {
-				t.Errorf("%s: missed %d, located %d of %d read, %.200s: %.200s", name, missed, located[i].Bytes(), r.read.Bytes(), how, fmt.Sprint(slices.DeleteFunc(slices.Clone(r.read), located[i].Cover)))
+			// Only learning can tell that Draw takes every first basket, and that RDataFrame takes an object whole.
+			if missed > 0 && (i == 1 || r.Reader == "with_uproot" || r.Reader == "with_rdataframe" && filepath.Base(r.File) != "objects.root") {
+				t.Errorf("%s: %d bytes that were read are not located, %.200s", name, missed, how)
+			}
+			// What uproot can do without is located too: counters, the classes' descriptions, and the start of an RNTuple's file.
+			if spare := located[i].Bytes() - r.read.Bytes(); spare > r.read.Bytes()/4+rntupleBuffer {
+				t.Errorf("%s: %d bytes are located in vain, %.200s", name, spare, how)
 			}
 		}
 	}

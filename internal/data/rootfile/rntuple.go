@@ -14,6 +14,9 @@ import (
 
 const rntupleClass = "ROOT::RNTuple"
 
+// pageChecksum is the length of what may follow a page.
+const pageChecksum = 8
+
 // anchor is what an RNTuple's key holds, in version 1 of the RNTuple Binary Format Specification.
 type anchor struct {
 	ByteCount                  uint32
@@ -148,7 +151,7 @@ func readRNTuple(top *column, file *riofs.File, data []byte) error {
 				for range pages.i32() {
 					hasChecksum, at := pages.i32() < 0, pages.locator(0)
 					if hasChecksum {
-						at.Stored += 8
+						at.Stored += pageChecksum
 					}
 					owner.chunks = append(owner.chunks, Range{int64(at.Seek), int64(at.Seek + at.Stored)})
 				}

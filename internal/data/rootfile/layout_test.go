@@ -1,0 +1,89 @@
+package rootfile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func locateIn(t *testing.T, rd *Reader, data []byte, tree string, columns ...string) (Ranges, error) {
+	located, err := rd.Locate(t.Context(), fileOf(data), []*api.Selection{api.NewSelection(tree, columns)})
+	if err != nil {
+		return nil, err
+	}
+	return located[0], nil
+}
+
+func TestWhatIsLocatedIsLearntAgain(t *testing.T) {
+	var rd Reader
+	for _, compression := range []string{"none", "zlib", "lzma", "lz4", "zstd"} {
+		data := read(t, "testdata/"+compression+".root")
+		for _, c := range []struct{ tree, given, want string }{
+			{"Events", "x", "x"},
+			{"Events", "absent [!y] [", "x"},
+			{"deep/Runs", "*", "x"},
+			{"Events", "/Note /Tuple /absent/x /deep/Runs/? x", "/Note /Tuple /deep/Runs/x x"},
+			{"", "/deep/Runs", "/deep/Runs"},
+		} {
+			ranges, err := locateIn(t, &rd, data, c.tree, strings.Fields(c.given)...)
+			if err != nil {
+				t.Fatal(err)
+			}
+			got, err := rd.Learn(t.Context(), fileOf(data), ranges)
+			if err != nil || got.GetTree() != c.tree || !slices.Equal(got.GetColumns(), strings.Fields(c.want)) {
+				t.Errorf("%s: %v is learnt as %v, %v", compression, c, got, err)
+			}
+		}
+	}
+}
+
+func TestASelectionThatMatchesNothingIsNotLocated(t *testing.T) {
+	var rd Reader
+	for _, given := range [][]string{{"Events", "y"}, {"Events", "y", "/Note"}, {"Columns", "y*"}, {"events", "x"}, {"Note", "x"}, {"deep", "x"}, {"", "/absent"}} {
+		got, err := locateIn(t, &rd, read(t, "testdata/zlib.root"), given[0], given[1:]...)
+		if _, bad := errors.AsType[BadFileError](err); !bad {
+			t.Errorf("%q gives %v, %v", given, got, err)
+		}
+	}
+}
+
+func TestADamagedFileGivesRangesWithinItOrNone(t *testing.T) {
+	var rd Reader
+	good, random := read(t, "testdata/none.root"), rand.New(rand.NewPCG(3, 4))
+	refused := 0
+	for i := range 300 {
+		data, tree := bytes.Clone(good), []string{"Events", "Columns", "deep/Runs"}[i%3]
+		for range 20 {
+			copy(data[4+random.IntN(len(data)-4):], []string{"\x7f\xff\xff\xff", "\xff", "\x00\x00"}[random.IntN(3)])
+		}
+		ranges, err := locateIn(t, &rd, data, tree, "*")
+		_, learnErr := rd.Learn(t.Context(), fileOf(data), Ranges{{0, int64(len(data))}})
+		for _, err := range []error{err, learnErr} {
+			if _, bad := errors.AsType[BadFileError](err); bad {
+				refused++
+			} else if err != nil {
+				t.Fatal(err)
+			}
+		}
+		if slices.ContainsFunc(ranges, func(r Range) bool { return r.Offset < 0 || r.End <= r.Offset || r.End > int64(len(data)) }) {
+			t.Fatalf("a file of %d bytes has %v", len(data), ranges)
+		}
+	}
+	if _, err := locateIn(t, &rd, good, "Events", "x"); err != nil || refused == 0 {
+		t.Errorf("after %d refusals: %v", refused, err)
+	}
+}
+
+func TestAFailedFetchIsNoReasonToStageAFileWhole(t *testing.T) {
+	down := errors.New("the origin is down")
+	_, err := new(Reader).Locate(t.Context(), File{1000, func(io.Writer, int64, int64) error { return down }}, []*api.Selection{{}})
+	if _, bad := errors.AsType[BadFileError](err); bad || !errors.Is(err, down) {
+		t.Error(err)
+	}
+}
