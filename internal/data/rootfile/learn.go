@@ -67,15 +67,6 @@ func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
 	return s, err
 }
 
-// wholeOr is how much of a key's data a reader must take to open it. A folder's ends in room that it may leave.
-func wholeOr(key *riofs.Key) int64 {
-	const folderFields = 30
-	if key.ClassName() == folderClass {
-		return folderFields
-	}
-	return math.MaxInt64
-}
-
 // wanted returns the columns that a program asked for, and their size. Readers take more than that: the first chunks, and
 // what lies between two chunks that are near each other. So first chunks count only if no other was read, and a column
 // counts if half was read of what it has in the stretch of the file that was.
