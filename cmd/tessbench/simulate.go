@@ -127,6 +127,7 @@ func newSimulateCommand() *cobra.Command {
 	f.BoolVar(&model.AsReplayed, "as-replayed", false, "take an hour unsaved to be 60 leases, as a replay's grid does, and not 12 save intervals")
 	f.Int64Var(&model.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
+	f.BoolVar(&model.UnnamedColumns, "unnamed-columns", false, "have no user name any columns, so that they are learned from each task's first job")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd
 }

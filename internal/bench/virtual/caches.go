@@ -34,8 +34,10 @@ type replica struct {
 	file        int32
 	cache       *cache
 	held        holding
-	wanted      holding // that, and what readers have asked for
-	bytes, owed float64 // the size of the first, and of the rest of the second
+	wanted      holding  // that, and what readers have asked for
+	bytes, owed float64  // the size of the first, and of the rest of the second
+	selections  []uint64 // that were ordered, and are all held
+	sparse      bool     // an order has been for columns of it
 	rank        schedule.Rank
 	elem        *list.Element
 	waiting     []*attempt
@@ -167,7 +169,7 @@ func (w *world) obey(o schedule.Orders) {
 		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
 	}
 	for _, st := range o.Stage {
-		r.staging = append(r.staging, transfer{file: int32(st.File), portion: ordered(st), from: w.byName[st.From]})
+		r.staging = append(r.staging, w.selections.ordered(st))
 	}
 	for _, rk := range o.Ranks {
 		id := int32(rk.File)
@@ -190,6 +192,7 @@ func (c *replica) rerank(rank schedule.Rank) {
 // mayStage reports whether the rest of a file fits beside what is pinned. Unlike a reader, an order waits until it does.
 func (w *world) mayStage(r *region, t *transfer) bool {
 	c := r.touch(t.file)
+	c.sparse = c.sparse || t.columns != nil
 	need := c.cache.used + w.blocks.lacking(&w.files[t.file], &c.held, portion{t.columns, schedule.Whole}) - float64(c.cache.room())
 	for rank := range schedule.Pinned {
 		for e := c.cache.byRank[rank].Front(); e != nil && need > 0; e = e.Next() {
@@ -209,8 +212,8 @@ func (w *world) store(r *region, id int32, p portion) {
 	added := w.blocks.add(f, &c.held, p)
 	paid := added - w.blocks.add(f, &c.wanted, p)
 	owner.used, c.bytes, c.owed, r.backlog = owner.used+added, c.bytes+added, c.owed-paid, r.backlog-paid
-	if p.columns == nil || c.held.parts != before {
-		w.tellWarmth(c)
+	if p.columns == nil || c.held.parts != before || c.sparse {
+		w.selections.tell(c)
 	}
 	waiting := c.waiting
 	c.waiting = nil
@@ -242,6 +245,6 @@ func (w *world) evict(r *region, c *replica) {
 	c.cache.used -= c.bytes
 	c.cache.byRank[c.rank].Remove(c.elem)
 	delete(r.copies, c.file)
-	c.held = holding{}
-	w.tellWarmth(c)
+	c.held, c.selections, c.sparse = holding{}, nil, false
+	w.selections.tell(c)
 }

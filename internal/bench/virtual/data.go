@@ -72,8 +72,9 @@ type region struct {
 type transfer struct {
 	file int32
 	portion
-	from   *region // nil is the origin
-	credit float64 // bytes that have come toward the next part
+	selections []uint64 // that it was ordered for
+	from       *region  // nil is the origin
+	credit     float64  // bytes that have come toward the next part
 }
 
 func (w *world) loadData() {
@@ -211,6 +212,9 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 			for _, a := range r.touch(t.file).waiting {
 				w.watchStall(a, t.file)
 			}
+		}
+		if t.parts == 0 {
+			w.selections.filled(c, t)
 		}
 		if t.parts == 0 && i == 0 {
 			*queue = (*queue)[1:]

@@ -50,6 +50,7 @@ func (w *world) lead() {
 	for i := range w.tasks {
 		if t := &w.tasks[i]; t.open {
 			w.sched.OpenTask(t.spec)
+			w.selections.name(t)
 			w.sched.RecallRuns(t.spec.ID, t.finished, t.ranS)
 			if user := t.spec.User; !recalled[user] {
 				recalled[user] = true
@@ -67,7 +68,7 @@ func (w *world) lead() {
 			c.each(func(held *replica) { all = append(all, held) })
 			for _, held := range all {
 				held.rerank(schedule.Ordinary)
-				w.tellWarmth(held)
+				w.selections.tell(held)
 			}
 		}
 	}

@@ -64,12 +64,6 @@ func (w *world) Origin(file uint64) string {
 	return ""
 }
 
-// tellWarmth reports only the 64ths that are whole, so the scheduler cannot see columns in a cache.
-func (w *world) tellWarmth(c *replica) { w.sched.SetWarmth(c.cache.name, uint64(c.file), c.held.parts) }
-
-// ordered is what a cache fetches for an order: every column.
-func ordered(st schedule.Stage) portion { return portion{parts: st.Parts} }
-
 // planReads lists what a's pilot asks of the caches. It copies each input whole before the program that is given
 // it starts, the next while a step runs. For a job that streams it fetches only the blocks that are read, when they are.
 func (w *world) planReads(a *attempt) (reads []read) {

@@ -37,6 +37,8 @@ type Options struct {
 	// which it stands for. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
 	// see journal/model-check.md.
 	AsReplayed bool
+	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has finished.
+	UnnamedColumns bool
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
@@ -58,6 +60,7 @@ type world struct {
 	// scheduler's sweep, and to try every congested pilot again after each would take most of the time.
 	plansPerMatch int
 	blocks        blocks
+	selections    selections
 	elections     int // under way
 	accounts      map[string]account
 
@@ -96,6 +99,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	if w.plansPerMatch = 1; w.extended {
 		w.plansPerMatch += len(s.Pilots) / 256
 	}
+	w.selections = selections{w, map[uint64]*scenario.Job{}}
 	w.loadData()
 	w.loadWork()
 

@@ -120,6 +120,7 @@ func (w *world) loadWork() {
 		w.at(t.SubmitS, func() {
 			w.tasks[i].open = true
 			w.sched.OpenTask(spec)
+			w.selections.name(&w.tasks[i])
 		})
 	}
 	sites := map[string]scenario.Site{}
@@ -396,6 +397,9 @@ func (w *world) report(a *attempt) {
 	w.sched.End(a.id, usage)
 	if a.job.whole() {
 		t.finished, t.ranS = t.finished+1, t.ranS+a.from+a.job.savedLag+usage.Computed
+		if w.UnnamedColumns && t.finished == 1 {
+			w.selections.name(t)
+		}
 	}
 	w.commit(a.job.job, a.pilot.region)
 	w.end(a.job)
