@@ -5,6 +5,7 @@ import (
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/content"
 )
 
 type origin struct {
@@ -18,9 +19,13 @@ type file struct {
 	origin *origin
 }
 
-// source is the origin that sends a file now, or nil.
+// source is the origin that sends a file now, or nil. Caches choose among mirrors by the file's id.
 func (w *world) source(id int32) *origin {
-	for _, o := range w.files[id].origin.holders {
+	holders := w.files[id].origin.holders
+	if len(holders) > 1 {
+		holders = content.Rendezvous(uint64(id), holders, func(o *origin) (string, int64) { return o.name, 1 })
+	}
+	for _, o := range holders {
 		if o.reachable() && w.Files[id].AddedS <= w.now {
 			return o
 		}
