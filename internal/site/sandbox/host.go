@@ -43,6 +43,8 @@ type Config struct {
 	NoNamespaces bool
 	// NoTracing behaves as if the machine forbade ptrace.
 	NoTracing bool
+	// NoFuse behaves as if it had no FUSE.
+	NoFuse bool
 	// Barred is what isolated programs cannot connect to.
 	Barred fence.Barred
 }
@@ -59,6 +61,7 @@ type Host struct {
 	dated     bool // see DatesEveryWrite
 	isolation error
 	guards    guards
+	fuse      error
 	layout    *os.File // see meetOthers
 	cgroups   string   // the parent of the sandboxes' control groups, if they have any
 	watching  error    // why they have none
@@ -124,6 +127,7 @@ func New(cfg Config) (*Host, error) {
 		h.Close()
 		return nil, err
 	}
+	h.fuse = h.tryFuse(cfg)
 	return h, nil
 }
 

@@ -36,6 +36,8 @@ type Sandbox struct {
 	cgroup     cgroup
 	supervisor *os.Process
 	link       *link
+	fuseDevice *os.File
+	fuseServer any
 	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
 	contained  atomic.Bool                     // likewise; see Command
@@ -264,7 +266,7 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	if err != nil {
 		return errors.Join(err, theirs.Close())
 	}
-	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs, raise}
+	setup, handed := setup{Who: h.who, Plan: plan, Fuse: c.tenant.Fuse}, []*os.File{theirs, raise}
 	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
 	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
 	if c.isolated {
@@ -310,8 +312,12 @@ func (c *Sandbox) awaitSupervisor() error {
 		return nil
 	}
 	var answer built
-	if _, err := c.link.receive(&answer); err != nil {
+	fds, err := c.link.receive(&answer)
+	if err != nil {
 		return err
+	}
+	if len(fds) > 0 {
+		c.fuseDevice = os.NewFile(uintptr(fds[0]), fuseDevice)
 	}
 	if answer.Forbidden {
 		return refusal{errors.New(answer.Error)}
@@ -337,6 +343,7 @@ func (c *Sandbox) startInCgroup(h *Host, attr *syscall.SysProcAttr, handed []*os
 
 func (c *Sandbox) destroy() {
 	c.alarms.close()
+	_ = c.fuseDevice.Close() // it may have none
 	if c.link != nil {
 		c.link.close()
 	}

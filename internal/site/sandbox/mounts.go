@@ -137,7 +137,8 @@ func systemMounts() []mount {
 
 // enterRoot builds the planned tree on the empty directory root and makes it
 // the calling process's whole file system.
-func enterRoot(root string, plan []mount, who identity) error {
+func (k *supervisor) enterRoot() error {
+	root, plan, who := k.Root, k.Plan, k.Who
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach from the host's mounts: %w", err)
 	}
@@ -173,7 +174,7 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := unix.Mount("devpts", root+"/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "newinstance,ptmxmode=0666,max=64"); err != nil {
 		return fmt.Errorf("mount /dev/pts: %w", err)
 	}
-	if err := os.MkdirAll(root+queuesDir, 0o755); err != nil {
+	if err := errors.Join(os.MkdirAll(root+queuesDir, 0o755), k.mountFuse()); err != nil {
 		return err
 	}
 	if err := restrict(root, plan); err != nil { // only now, since mount points had to be made

@@ -21,6 +21,7 @@ type setup struct {
 	Root string // empty without namespaces
 	Plan []mount
 	Who  identity
+	Fuse bool // the answer comes with the device of a FUSE mount
 }
 
 // built is empty if the sandbox is ready.

@@ -63,6 +63,7 @@ type supervisor struct {
 	setup
 	link    *link
 	rebuilt hostFolders
+	handed  []*os.File // to the pilot, once the sandbox is built
 	orders  chan delivery // closed when the pilot is gone
 	fence   *fence.Fence  // nil until a program needs one
 	files   unix.Rlimit   // the limit on open files that programs get
@@ -98,7 +99,8 @@ func keep() {
 		}
 	}()
 	// A failed send means that the pilot is gone, which closes orders.
-	_ = l.send(built{})
+	_ = l.send(built{}, k.handed...)
+	closeAll(k.handed)
 	for d := range k.orders {
 		if d.Run != nil { // a signal here came too late for its program
 			k.run(d)
@@ -128,7 +130,7 @@ func (k *supervisor) prepare(l *link) error {
 		if k.rebuilt, err = openRebuilt(k.Plan); err != nil {
 			return err
 		}
-		if err := enterRoot(k.Root, k.Plan, k.Who); err != nil {
+		if err := k.enterRoot(); err != nil {
 			return err
 		}
 		if k.Who.Stuck {

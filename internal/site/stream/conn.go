@@ -30,7 +30,8 @@ func (l listener) Accept() (net.Conn, error) {
 	return &conn{Conn: tcp, tcp: tcp}, nil
 }
 
-// conn is a connection from a program. It finds out whether its last response was taken.
+// conn is an HTTP connection from a program. It finds out whether its last response was taken.
+// The other ways' responses have none, and end themselves.
 type conn struct {
 	net.Conn
 	tcp     *net.TCPConn
@@ -63,6 +64,13 @@ func (c *conn) Write(p []byte) (int, error) {
 	n, err := c.Conn.Write(p)
 	c.written.Add(int64(n))
 	return n, err
+}
+
+func (c *conn) sent() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.written.Load()
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -112,6 +120,9 @@ func (c *conn) Close() error {
 
 // forget stops following a response, and closes the connection unless it could serve another.
 func (c *conn) forget(r *response) {
+	if c == nil {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last == r {
@@ -124,6 +135,9 @@ func (c *conn) forget(r *response) {
 
 // hasRead reports whether the program has read the byte at an offset, or else the whole response.
 func (c *conn) hasRead(r *response, offset int64) bool {
+	if c == nil {
+		return false
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.last != r {

@@ -2,7 +2,6 @@ package stream
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -10,24 +9,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"sync"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/content"
 )
 
-const (
-	// A multi-range request is fetched as groups of neighbouring ranges, each of at
-	// most groupBytes, with groupsAhead of them in flight.
-	groupBytes  = 1 << 20
-	groupsAhead = 8
-	joinBytes   = 256 << 10
-)
-
-// span is the bytes from start up to, and not including, end.
-type span struct{ start, end int64 }
-
-func (s span) length() int64 { return s.end - s.start }
+// joinBytes is how much of a response is written at once. Baskets are often small, and a write for each costs more than its bytes.
+const joinBytes = 256 << 10
 
 func (s span) contentRange(size int64) string {
 	return fmt.Sprintf("bytes %d-%d/%d", s.start, s.end-1, size)
@@ -67,7 +54,7 @@ func parseRanges(header string, size int64) (spans []span, ok bool) {
 
 // respond sets w's headers and writes the body to out. It is not http.ServeContent
 // because ROOT's default reader needs Content-Range to be each part's last header.
-func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source) error {
+func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out *response, req *http.Request, in *api.Input) error {
 	size, h := in.GetFile().GetSize(), w.Header()
 	etag := fmt.Sprintf(`"%x"`, in.GetFile().Digest())
 	h.Set("Accept-Ranges", "bytes")
@@ -85,7 +72,7 @@ func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out io.Writ
 		status = http.StatusPartialContent
 	}
 	if len(spans) > 1 {
-		return s.respondParts(ctx, w, out, req, in, source, spans)
+		return s.respondParts(ctx, w, out, req, in, spans)
 	}
 	if status == http.StatusPartialContent {
 		h.Set("Content-Range", spans[0].contentRange(size))
@@ -95,10 +82,11 @@ func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out io.Writ
 	if req.Method == http.MethodHead || size == 0 {
 		return nil
 	}
-	return source.Copy(ctx, out, in, spans[0].start, spans[0].length())
+	out.run.touch(part{in, spans[0]})
+	return out.run.extents.source.Copy(ctx, out, in, spans[0].start, spans[0].length())
 }
 
-func (s *Server) respondParts(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source, spans []span) error {
+func (s *Server) respondParts(ctx context.Context, w http.ResponseWriter, out *response, req *http.Request, in *api.Input, spans []span) error {
 	boundary := rand.Text()
 	head := func(s span) string {
 		return "\r\n--" + boundary + "\r\nContent-Type: application/octet-stream\r\nContent-Range: " + s.contentRange(in.GetFile().GetSize()) + "\r\n\r\n"
@@ -115,84 +103,32 @@ func (s *Server) respondParts(ctx context.Context, w http.ResponseWriter, out io
 		return nil
 	}
 
-	var fetching sync.WaitGroup
-	defer fetching.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	groups := groupSpans(spans)
-	// Baskets are often small, and a write for each costs more than its bytes.
-	joined := bufio.NewWriterSize(out, int(min(length, joinBytes)))
-	started := 0
-	for i, g := range groups {
-		for ; started < min(i+groupsAhead, len(groups)); started++ {
-			if next := groups[started]; next.length() <= groupBytes {
-				next.fetched, next.data = make(chan error, 1), s.buffer()
-				fetching.Go(func() {
-					next.data.Grow(int(next.length()))
-					next.fetched <- source.Copy(ctx, next.data, in, next.start, next.length())
-				})
-			}
-		}
-		if err := g.send(ctx, joined, in, source, head); err != nil {
-			return err
-		}
-		if g.data != nil {
-			s.buffers.Put(g.data)
-		}
-		groups[i] = nil
+	parts := make([]part, len(spans))
+	for i, s := range spans {
+		parts[i] = part{in, s}
 	}
-	_, _ = joined.WriteString(tail) // Flush returns its error
-	return joined.Flush()
+	g := out.gather(parts, aheadBytes)
+	defer g.close()
+	return s.joining(out, func(w *bufio.Writer) error {
+		err := g.send(ctx, w, func(i int) []byte { return []byte(head(spans[i])) })
+		if err == nil {
+			_, err = w.WriteString(tail)
+		}
+		return err
+	})
 }
 
-func (s *Server) buffer() *bytes.Buffer {
-	if b, ok := s.buffers.Get().(*bytes.Buffer); ok {
-		b.Reset()
-		return b
+// joining passes what write writes on to out, in large pieces.
+func (s *Server) joining(out io.Writer, write func(*bufio.Writer) error) error {
+	w, ok := s.writers.Get().(*bufio.Writer)
+	if !ok {
+		w = bufio.NewWriterSize(nil, joinBytes)
 	}
-	return new(bytes.Buffer)
-}
-
-// group is ranges that are fetched together, or one that is too long to hold in memory.
-type group struct {
-	span
-	parts   []span
-	data    *bytes.Buffer
-	fetched chan error // nil for a long range
-}
-
-// groupSpans joins consecutive ranges where that fetches no block that none of them touches.
-func groupSpans(spans []span) []*group {
-	var groups []*group
-	var g *group
-	for _, s := range spans {
-		if g == nil || s.start < g.start || s.start/content.BlockSize > (g.end-1)/content.BlockSize+1 || max(s.end, g.end)-g.start > groupBytes {
-			g = &group{span: s}
-			groups = append(groups, g)
-		}
-		g.end = max(g.end, s.end)
-		g.parts = append(g.parts, s)
-	}
-	return groups
-}
-
-func (g *group) send(ctx context.Context, out io.Writer, in *api.Input, source Source, head func(span) string) error {
-	if g.fetched == nil {
-		if _, err := io.WriteString(out, head(g.span)); err != nil {
-			return err
-		}
-		return source.Copy(ctx, out, in, g.start, g.length())
-	}
-	if err := <-g.fetched; err != nil {
+	defer s.writers.Put(w)
+	w.Reset(out)
+	defer w.Reset(nil)
+	if err := write(w); err != nil {
 		return err
 	}
-	for _, s := range g.parts {
-		if _, err := io.WriteString(out, head(s)); err != nil {
-			return err
-		}
-		if _, err := out.Write(g.data.Bytes()[s.start-g.start : s.end-g.start]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return w.Flush()
 }

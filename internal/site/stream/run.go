@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.org/tess/api"
 )
 
 const (
@@ -23,6 +25,8 @@ type run struct {
 	failed   func(error)
 	slack    time.Duration
 	whole    bool // see Session.Whole
+	touched  func(file *api.File, offset, length int64)
+	extents  extents
 
 	mu   sync.Mutex
 	open map[*response]bool
@@ -32,14 +36,22 @@ type run struct {
 	spoilt  bool
 	left    error // for the first other response that was left, if that counts
 
+	// The kernel keeps no trace of a process that is killed while it waits for a frozen pilot, but for the files that it closes.
+	files    int          // how many the program has open
+	unopened []*api.Input // those of its step that it has yet to open
+
 	ticked  time.Time
 	thawed  time.Time // the end of the pilot's last freeze
 	stopAt  time.Time // from when the program is stopped; zero for never
 	resumed time.Time // the end of its last long stop
 }
 
-func newRun(ctx context.Context, slack time.Duration, failed func(error)) *run {
-	r := &run{ctx: ctx, slack: slack, failed: failed, open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now()}
+func newRun(ctx context.Context, s *Session, failed func(error)) *run {
+	r := &run{
+		ctx: ctx, slack: s.server.Slack, whole: s.Whole, touched: s.Touched, failed: failed, unopened: slices.Clone(s.expected),
+		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(),
+		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
+	}
 	go func() {
 		ticker := time.NewTicker(tick)
 		defer ticker.Stop()
@@ -57,11 +69,29 @@ func newRun(ctx context.Context, slack time.Duration, failed func(error)) *run {
 	return r
 }
 
+// touch is told of every range that the program asks for, by whichever way.
+func (r *run) touch(parts ...part) {
+	for _, p := range parts {
+		if r.touched != nil && p.length() > 0 {
+			r.touched(p.input.GetFile(), p.start, p.length())
+		}
+	}
+}
+
+// spoil needs r.mu.
+func (r *run) spoil() {
+	r.spoilt = true
+	r.failed(ErrGaveUp)
+}
+
 // noteTime needs r.mu. Whoever runs first after a freeze finds it.
 func (r *run) noteTime() {
 	now := time.Now()
 	if now.Sub(r.ticked) >= patience+r.slack {
 		r.thawed = now
+		if r.files == 0 && len(r.unopened) > 0 {
+			r.spoil()
+		}
 	}
 	if !r.stopAt.IsZero() && now.Sub(r.stopAt) >= patience {
 		r.resumed = now
@@ -73,6 +103,13 @@ func (r *run) noteTime() {
 func (r *run) pausedSince(t time.Time) bool {
 	r.noteTime()
 	return r.thawed.After(t) || r.resumed.After(t)
+}
+
+// paused is pausedSince for those without r.mu.
+func (r *run) paused(since time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pausedSince(since)
 }
 
 // StopAt says from when the program is stopped, in place of what it last said. Zero is never.
@@ -104,6 +141,7 @@ func (r *run) judge(resp *response, taken bool) {
 		return
 	}
 	delete(r.open, resp)
+	defer resp.handle.earlier(resp.soFar())
 	switch {
 	case taken:
 		if resp.asked.ranges != "" && resp.began.After(r.dropped[resp.asked].Add(-patience)) {
@@ -116,8 +154,7 @@ func (r *run) judge(resp *response, taken bool) {
 	case time.Since(resp.firstWrite) < patience && !r.pausedSince(resp.began.Add(-patience)):
 		r.dropped[resp.asked] = time.Now()
 	default:
-		r.spoilt = true
-		r.failed(ErrGaveUp)
+		r.spoil()
 	}
 }
 
@@ -130,6 +167,7 @@ func (r *run) close() {
 		resp.conn.forget(resp)
 	}
 	r.requests.Wait()
+	r.extents.fetching.Wait()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.open)
@@ -178,7 +216,7 @@ func (d *Doubts) list() bool {
 	d.offsets = map[*response]int64{}
 	for resp := range r.open {
 		if _, again := r.dropped[resp.asked]; again || r.whole || resp.held() {
-			d.offsets[resp] = resp.conn.written.Load()
+			d.offsets[resp] = resp.conn.sent()
 		}
 	}
 	return true
@@ -189,7 +227,7 @@ func (d *Doubts) stalled() bool {
 	d.run.mu.Lock()
 	defer d.run.mu.Unlock()
 	for resp, offset := range d.offsets {
-		if !resp.waiting.IsZero() && resp.conn.written.Load() <= offset {
+		if !resp.waiting.IsZero() && resp.conn.sent() <= offset {
 			return true
 		}
 	}

@@ -1,9 +1,10 @@
-// Package stream shows a job's inputs as HTTP URLs on loopback, and fetches
+// Package stream shows a job's inputs as HTTP or root:// URLs on loopback, or as files, and fetches
 // only what is read.
 //
 // Readers of physics data wait out a stall but fail on any error, and some then
 // exit 0 all the same. So a request is never answered with a passing error, and
-// a Session remembers every read that did not get its bytes.
+// a Session remembers every read that did not get its bytes. One rule, in run.go, judges all three
+// ways: a response that the grid held up must be shown to have been taken.
 package stream
 
 import (
@@ -48,7 +49,8 @@ type Server struct {
 	// Slack lengthens the stalls and pauses that count as holding a read up.
 	Slack time.Duration
 
-	buffers sync.Pool // of groups
+	buffers buffers
+	writers sync.Pool
 
 	mu       sync.Mutex
 	http     *http.Server
@@ -62,6 +64,8 @@ type connKey struct{}
 type Session struct {
 	// Whole, if set before Begin, demands that the program take every response to its end.
 	Whole bool
+	// Touched, if set before Begin, hears of each range that the program asks for, and of none that is only fetched ahead. Calls overlap.
+	Touched func(file *api.File, offset, length int64)
 
 	server *Server
 	prefix string
@@ -69,6 +73,9 @@ type Session struct {
 	inputs []*api.Input
 	first  int
 	source Source
+
+	expected []*api.Input // see Expect
+	root     *rootServer  // nil unless its URLs are root://
 
 	mu  sync.Mutex
 	run *run // nil between runs
@@ -79,9 +86,9 @@ func (s *Server) Open(inputs []*api.Input, first int, source Source) (*Session, 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.http == nil {
-		tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		tcp, err := listen()
 		if err != nil {
-			return nil, fmt.Errorf("listen for streamed reads: %w", err)
+			return nil, err
 		}
 		s.base, s.sessions = "http://"+tcp.Addr().String(), map[string]*Session{}
 		s.http = &http.Server{Handler: http.HandlerFunc(s.serve), MaxHeaderBytes: 1 << 20}
@@ -92,6 +99,14 @@ func (s *Server) Open(inputs []*api.Input, first int, source Source) (*Session, 
 	session.prefix = s.base + "/" + session.secret
 	s.sessions[session.secret] = session
 	return session, nil
+}
+
+func listen() (*net.TCPListener, error) {
+	tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		return nil, fmt.Errorf("listen for streamed reads: %w", err)
+	}
+	return tcp, nil
 }
 
 // Close stops listening.
@@ -114,8 +129,7 @@ func (s *Session) URL(i int) string {
 // hears of reads that did not get their bytes as soon as that is known. Only Settle and Doubts tell that there are none.
 func (s *Session) Begin(failed func(error)) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := newRun(ctx, s.server.Slack, failed)
-	r.whole = s.Whole
+	r := newRun(ctx, s, failed)
 	s.setRun(r)
 	return func() {
 		s.setRun(nil)
@@ -144,13 +158,18 @@ func (s *Session) join(resp *response) bool {
 		resp.run = s.run
 		s.run.requests.Add(1)
 		s.run.add(resp)
-		resp.conn.begin(resp)
+		if resp.conn != nil {
+			resp.conn.begin(resp)
+		}
 	}
 	return s.run != nil
 }
 
 // Close makes the session's URLs unknown.
 func (s *Session) Close() {
+	if s.root != nil {
+		s.root.close()
+	}
 	s.server.mu.Lock()
 	defer s.server.mu.Unlock()
 	delete(s.server.sessions, s.secret)
@@ -177,9 +196,9 @@ func (s *Server) find(urlPath string) (*Session, *api.Input) {
 
 func (s *Server) serve(w http.ResponseWriter, req *http.Request) {
 	session, input := s.find(req.URL.Path)
-	c, now := req.Context().Value(connKey{}).(*conn), time.Now()
+	c, resp := req.Context().Value(connKey{}).(*conn), newResponse()
 	c.begin(nil)
-	resp := &response{conn: c, body: w, asked: asked{input: input}, began: now, waiting: now}
+	resp.conn, resp.body, resp.asked.input = c, w, input
 	if req.Method == http.MethodGet {
 		resp.asked.ranges = req.Header.Get("Range")
 	}
@@ -197,7 +216,7 @@ func (s *Server) serve(w http.ResponseWriter, req *http.Request) {
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	err := s.respond(ctx, w, resp, req, input, noting{session.source, resp})
+	err := s.respond(ctx, w, resp, req, input)
 	// A reader that has it all may hang up before the source has returned.
 	if err == nil || resp.bytes > 0 && w.Header().Get("Content-Length") == strconv.FormatInt(resp.bytes, 10) {
 		resp.stopWaiting()

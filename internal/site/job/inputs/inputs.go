@@ -69,10 +69,15 @@ type Config struct {
 	// Wait runs a wait for data.
 	Wait func(context.Context, func(context.Context) error) error
 
+	// Touched, if set, hears of each range of a streamed input that the program asks for. Calls overlap.
+	Touched func(file *api.File, offset, length int64)
+
 	Streams *stream.Server
 	Store   *local.Store
 	// Private is set if a program could write to its copies, which no other may then have.
 	Private bool
+	// Mounted is set if the sandbox will have a FUSE mount for them.
+	Mounted bool
 }
 
 // Open gives the inputs the form that the task asks for, and starts fetching what the next step reads. It needs no sandbox.
@@ -88,10 +93,17 @@ func Open(ctx context.Context, cfg Config) (Inputs, error) {
 	switch {
 	case len(all) == 0:
 		return none{}, nil
-	case cfg.Binding.GetProgram().GetStream():
-		return openStreamed(cfg)
+	case !cfg.Mounted && !cfg.Binding.GetProgram().GetStream():
+		return openStaged(ctx, cfg), nil
 	}
-	return openStaged(ctx, cfg), nil
+	in, err := openStreamed(cfg)
+	switch {
+	case err != nil:
+		return nil, err
+	case cfg.Mounted:
+		return &mounted{streamed: in, paths: paths{Config: cfg}}, nil
+	}
+	return in, nil
 }
 
 // none is the inputs of a job that has none. The other forms embed it for what does not concern them.

@@ -2,12 +2,9 @@ package inputs
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"os"
-	"path"
 	"path/filepath"
-	"strconv"
 	"sync"
 	"time"
 
@@ -26,10 +23,8 @@ const (
 // staged shows inputs as files. They are fetched in order, behind the steps that run meanwhile, and removed after their last step.
 type staged struct {
 	none
-	Config
-	box *sandbox.Sandbox // nil until a step is awaited
+	paths
 
-	bytes    int64
 	copies   []fetched
 	needed   int      // inputs below it are gone
 	ordered  int      // and those below this have been sent to orders
@@ -49,10 +44,9 @@ type fetched struct {
 
 func openStaged(ctx context.Context, cfg Config) *staged {
 	count := len(cfg.Binding.GetInputs())
-	in := &staged{Config: cfg, copies: make([]fetched, count), orders: make(chan int, count)}
+	in := &staged{paths: paths{Config: cfg}, copies: make([]fetched, count), orders: make(chan int, count)}
 	for i := range count {
 		in.copies[i].done = make(chan struct{})
-		in.bytes += in.size(i)
 	}
 	ctx, in.cancel = context.WithCancel(ctx)
 	for range min(stagers, count) {
@@ -66,21 +60,8 @@ func openStaged(ctx context.Context, cfg Config) *staged {
 	return in
 }
 
-func (in *staged) Disk() int64 { return in.bytes }
-
-func (in *staged) Name(i int) string { return in.box.Inside(in.path(i)) }
-
-func (in *staged) size(i int) int64 { return in.Binding.GetInputs()[i].GetFile().GetSize() }
-
-// path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
-// A program that stays up sees several jobs' inputs, and may take two of one path for one file.
-func (in *staged) path(i int) string {
-	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i)
-	if in.Plan.StaysUp() {
-		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
-	}
-	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.Binding.GetInputs()[i].GetFile().GetPath()))
-}
+func (in *staged) Disk() int64       { return in.bytes() }
+func (in *staged) Name(i int) string { return in.name(i) }
 
 func (in *staged) fetchInOrder(ctx context.Context) {
 	for i := range in.orders {

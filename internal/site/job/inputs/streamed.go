@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/stream"
 )
@@ -18,12 +19,18 @@ type streamed struct {
 	reading *reads // nil unless a program may read
 }
 
-func openStreamed(cfg Config) (Inputs, error) {
+func openStreamed(cfg Config) (*streamed, error) {
 	session, err := cfg.Streams.Open(cfg.Binding.GetInputs(), int(cfg.Binding.GetPiece().GetFirstInput()), cfg.Meter)
 	if err != nil {
 		return nil, err
 	}
-	session.Whole = cfg.Binding.GetProgram().GetWholeReads()
+	session.Whole, session.Touched = cfg.Binding.GetProgram().GetWholeReads(), cfg.Touched
+	if cfg.Binding.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
+		if err := session.ServeRoot(); err != nil {
+			session.Close()
+			return nil, err
+		}
+	}
 	return &streamed{session: session}, nil
 }
 
@@ -135,10 +142,13 @@ func (in *streamed) Doubts() func() (bool, error) {
 
 // Close ends the attempt's URLs. A program that stays up may still be reading ahead, and some abort
 // on an error, so it keeps them until the end of the next attempt that it serves.
-func (in *streamed) Close(linger func(end func())) {
+func (in *streamed) Close(linger func(end func())) { in.close(linger, func() {}) }
+
+func (in *streamed) close(linger func(end func()), then func()) {
 	end := func() {
 		in.End()
 		in.session.Close()
+		then()
 	}
 	if linger != nil {
 		linger(end)

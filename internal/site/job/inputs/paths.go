@@ -1,0 +1,38 @@
+package inputs
+
+import (
+	"fmt"
+	"path"
+	"path/filepath"
+	"strconv"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// paths says where inputs that are files lie, whether they are copies or not, so that a job can move from one kind of machine to the other.
+type paths struct {
+	Config
+	box *sandbox.Sandbox // nil until a step is awaited
+}
+
+func (in *paths) size(i int) int64 { return in.Binding.GetInputs()[i].GetFile().GetSize() }
+
+// bytes is the room that the binding has for them.
+func (in *paths) bytes() (total int64) {
+	for i := range in.Binding.GetInputs() {
+		total += in.size(i)
+	}
+	return total
+}
+
+func (in *paths) name(i int) string { return in.box.Inside(in.path(i)) }
+
+// path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
+// A program that stays up sees several jobs' inputs, and may take two of one path for one file.
+func (in *paths) path(i int) string {
+	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i)
+	if in.Plan.StaysUp() {
+		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
+	}
+	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.Binding.GetInputs()[i].GetFile().GetPath()))
+}

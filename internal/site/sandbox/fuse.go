@@ -1,0 +1,94 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// A sandbox may have a FUSE file system, which the pilot serves. Its supervisor mounts it, which takes no privilege in its own
+// namespaces. No other process sees the mount, and it goes with the sandbox's last. Only the pilot keeps the device open,
+// so that its death fails every request.
+
+const (
+	fuseDevice = "/dev/fuse"
+	// FuseFromInputs is the way to it from Sandbox.Inputs.
+	FuseFromInputs = "../" + fuseName
+	fuseName       = "streamed"
+)
+
+// Fuse returns nil if a Tenant may ask for FUSE, and otherwise why it may not.
+func (h *Host) Fuse() error { return h.fuse }
+
+// tryFuse needs to know whether sandboxes are isolated. Whatever keeps it from a mount, whole copies will do.
+func (h *Host) tryFuse(cfg Config) error {
+	switch {
+	case cfg.NoFuse:
+		return errors.New("FUSE is turned off")
+	case h.isolation != nil:
+		return errors.New("jobs are not isolated") // so a mount could outlast them
+	}
+	if err := unix.Access(fuseDevice, unix.R_OK|unix.W_OK); err != nil {
+		return fmt.Errorf("open %s: %w", fuseDevice, err)
+	}
+	c, err := h.build(Tenant{Fuse: true})
+	if err != nil {
+		return err
+	}
+	defer c.destroy()
+	return c.awaitSupervisor()
+}
+
+// mountFuse makes the sandbox's mount, if it is to have one.
+func (k *supervisor) mountFuse() error {
+	if !k.Fuse {
+		return nil
+	}
+	target := k.Root + jobRoot + "/" + fuseName
+	if err := os.Mkdir(target, 0o755); err != nil {
+		return err
+	}
+	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0) // the kernel wants it opened in the mount's user namespace
+	if err != nil {
+		return fmt.Errorf("open %s: %w", fuseDevice, err)
+	}
+	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%d,allow_other", fd, os.Geteuid(), os.Getegid()) // others in that namespace
+	if err := unix.Mount("tess", target, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+		return fmt.Errorf("mount FUSE: %w", err)
+	}
+	k.handed = append(k.handed, os.NewFile(uintptr(fd), fuseDevice))
+	return nil
+}
+
+// ServeFuse returns the server of a ready sandbox's FUSE mount. Only the first call has start make it.
+func ServeFuse[S any](c *Sandbox, start func(device *os.File) (*S, error)) (*S, error) {
+	if server, ok := c.fuseServer.(*S); ok {
+		return server, nil
+	}
+	defer c.fuseDevice.Close()
+	server, err := start(c.fuseDevice)
+	if err != nil {
+		c.broken = true
+		return nil, hostFault{err}
+	}
+	c.fuseServer = server
+	return server, nil
+}
+
+// Pending lists the signals that wait to be taken by a thread, which is given by its number in the sandbox.
+// One that cannot be looked at counts as hung up on. It may be called at any time.
+func (c *Sandbox) Pending(thread uint32) (signals []syscall.Signal) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/status", c.supervisor.Pid, thread))
+	if err != nil {
+		return []syscall.Signal{unix.SIGHUP}
+	}
+	for status, s := string(text), syscall.Signal(1); s <= 64; s++ {
+		if (inMask(status, "SigPnd", s) || inMask(status, "ShdPnd", s)) && !inMask(status, "SigBlk", s) && !inMask(status, "SigIgn", s) {
+			signals = append(signals, s)
+		}
+	}
+	return signals
+}

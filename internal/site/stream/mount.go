@@ -1,0 +1,196 @@
+package stream
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+)
+
+// A read of a file cannot time out, but a signal can end its reader or unwind it. The kernel tells of each signal that comes during a read.
+// If that read was held up it gets EINTR, and counts as taken only once it has been asked for again.
+
+// mappedAhead is how much the kernel reads around a page that it lacks.
+const mappedAhead = 128 << 10
+
+// A Mount is a FUSE file system in which sessions show their inputs. It ends when the kernel unmounts it.
+type Mount struct {
+	root    *fs.Inode
+	pending func(thread uint32) []syscall.Signal
+	flags   uint32 // of open files
+	serial  atomic.Uint64
+}
+
+// NewMount serves a mounted FUSE device, which the caller may then close. pending lists the signals that wait for a reader's thread.
+func NewMount(device *os.File, pending func(thread uint32) []syscall.Signal) (*Mount, error) {
+	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("serve streamed files: %w", err)
+	}
+	m, forever := &Mount{root: &fs.Inode{}, pending: pending, flags: fuse.FOPEN_KEEP_CACHE}, 1000*time.Hour // no name is used twice
+	opts := &fs.Options{EntryTimeout: &forever, AttrTimeout: &forever, MountOptions: fuse.MountOptions{
+		MaxWrite: extentBytes, MaxReadAhead: mappedAhead, ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		SyncRead:      true, // or a read of pages would be nobody's, and hear of no signal
+		DisableXAttrs: true, DisableSplice: true, Logger: log.New(io.Discard, "", 0),
+	}}
+	server, err := fuse.NewServer(fs.NewNodeFS(m.root, opts), "/dev/fd/"+strconv.Itoa(fd), &opts.MountOptions)
+	if err != nil {
+		return nil, fmt.Errorf("serve streamed files: %w", err)
+	}
+	// Past the kernel's cache a read comes whole, and as it was asked. Before Linux 6.6 such a file could not be mapped.
+	if server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 && os.Getenv("TESS_TRY_PAGES") == "" {
+		m.flags |= fuse.FOPEN_DIRECT_IO
+	}
+	go server.Serve()
+	return m, nil
+}
+
+// Show makes a folder that holds the session's i-th input under its own name, until hide is called.
+func (m *Mount) Show(s *Session, i int) (folder string, hide func()) {
+	ctx, folder := context.Background(), strconv.FormatUint(m.serial.Add(1), 10)
+	dir := m.root.NewPersistentInode(ctx, &fs.Inode{}, fs.StableAttr{Mode: unix.S_IFDIR})
+	node := m.root.NewPersistentInode(ctx, &file{mount: m, session: s, input: s.inputs[i], made: time.Now()}, fs.StableAttr{})
+	dir.AddChild(path.Base("/"+s.inputs[i].GetFile().GetPath()), node, false)
+	m.root.AddChild(folder, dir, false)
+	return folder, func() {
+		m.root.RmChild(folder)
+		dir.RmAllChildren()
+	}
+}
+
+// Expect says that the program, from now on, is to open the inputs from one up to another as files.
+func (s *Session) Expect(from, to int) {
+	if slices.Equal(s.expected, s.inputs[from:to]) {
+		return
+	}
+	s.expected = s.inputs[from:to]
+	if r := s.current(); r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.noteTime()
+		r.unopened = slices.Clone(s.expected)
+	}
+}
+
+// noteFile notes that a file was opened or closed. If that waited for a frozen pilot, its process may have been ended meanwhile.
+func (r *run) noteFile(in *api.Input, change int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.ctx.Err() != nil {
+		return
+	}
+	if r.noteTime(); time.Since(r.thawed) < patience {
+		r.spoil()
+	}
+	r.files += change
+	r.unopened = slices.DeleteFunc(r.unopened, func(other *api.Input) bool { return other == in })
+}
+
+// file is an input in a mount.
+type file struct {
+	fs.Inode
+	mount   *Mount
+	session *Session
+	input   *api.Input
+	made    time.Time
+}
+
+// openFile is a handle, and the run that opened it.
+type openFile struct {
+	handle
+	run *run
+}
+
+var _ interface {
+	fs.NodeGetattrer
+	fs.NodeOpener
+	fs.NodeReader
+	fs.NodeFlusher
+	fs.NodeReleaser
+} = (*file)(nil)
+
+func (f *file) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
+	out.Mode, out.Nlink, out.Size = 0o444, 1, uint64(f.input.GetFile().GetSize())
+	out.SetTimes(&f.made, &f.made, &f.made)
+	return 0
+}
+
+func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
+	r := f.session.current()
+	if r == nil {
+		return nil, 0, unix.ENOENT
+	}
+	r.noteFile(f.input, +1)
+	return &openFile{handle{input: f.input}, r}, f.mount.flags, 0
+}
+
+// Flush declines, so that closing a file never waits for the pilot.
+func (*file) Flush(context.Context, fs.FileHandle) syscall.Errno { return unix.ENOSYS }
+
+func (f *file) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
+	h.(*openFile).run.noteFile(f.input, -1)
+	return 0
+}
+
+// Read's ctx ends when its reader gets a signal.
+func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+	h, resp := &open.(*openFile).handle, newResponse()
+	resp.handle, resp.asked = h, asked{f.input, strconv.FormatInt(offset, 10)}
+	if !f.session.join(resp) {
+		return nil, unix.EIO
+	}
+	r, p := resp.run, h.read(offset, int64(len(dest)))
+	defer r.requests.Done()
+	g := resp.gather([]part{p}, aheadBytes)
+	defer g.close()
+	h.follow(&r.extents, p.span)
+	if g.await(ctx) != nil || resp.isLate() {
+		if caller, _ := fuse.FromContext(ctx); f.mount.interrupted(g, caller.Pid) {
+			resp.stopWaiting()
+			resp.end(false)
+			return nil, unix.EINTR
+		}
+	}
+	out := bytes.NewBuffer(dest[:0])
+	err := g.send(r.ctx, out, nil)
+	if err != nil && r.ctx.Err() == nil {
+		r.failed(err)
+	}
+	if resp.end(err == nil); err != nil {
+		return nil, unix.EIO
+	}
+	return fuse.ReadResultData(out.Bytes()), 0
+}
+
+// interrupted waits for a read's bytes, unless it is held up and its reader has a signal that may stand for a timeout.
+// The kernel tells only of a read's first signal.
+func (m *Mount) interrupted(g *gathering, thread uint32) bool {
+	harmless := []syscall.Signal{unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGPROF, unix.SIGVTALRM}
+	for {
+		ctx, cancel := context.WithTimeout(context.Background(), tick)
+		ended := g.await(ctx) == nil || ctx.Err() == nil
+		cancel()
+		signals := m.pending(thread)
+		if slices.Contains(signals, unix.SIGKILL) ||
+			g.resp.heldUp() && slices.ContainsFunc(signals, func(s syscall.Signal) bool { return !slices.Contains(harmless, s) }) {
+			return true
+		}
+		if ended {
+			return false
+		}
+	}
+}
