@@ -23,6 +23,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// StreamAs is the form in which a program gets inputs of which only what it reads is fetched.
+type StreamAs int32
+
+const (
+	StreamAs_STREAM_AS_UNSPECIFIED StreamAs = 0 // HTTP with Program.stream, and otherwise inputs are copied whole
+	StreamAs_STREAM_AS_HTTP        StreamAs = 1
+	StreamAs_STREAM_AS_ROOT        StreamAs = 2 // root:// URLs
+	StreamAs_STREAM_AS_FILE        StreamAs = 3 // paths; they are whole copies on a machine without the tag tess=fuse
+)
+
+// Enum value maps for StreamAs.
+var (
+	StreamAs_name = map[int32]string{
+		0: "STREAM_AS_UNSPECIFIED",
+		1: "STREAM_AS_HTTP",
+		2: "STREAM_AS_ROOT",
+		3: "STREAM_AS_FILE",
+	}
+	StreamAs_value = map[string]int32{
+		"STREAM_AS_UNSPECIFIED": 0,
+		"STREAM_AS_HTTP":        1,
+		"STREAM_AS_ROOT":        2,
+		"STREAM_AS_FILE":        3,
+	}
+)
+
+func (x StreamAs) Enum() *StreamAs {
+	p := new(StreamAs)
+	*p = x
+	return p
+}
+
+func (x StreamAs) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StreamAs) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_common_proto_enumTypes[0].Descriptor()
+}
+
+func (StreamAs) Type() protoreflect.EnumType {
+	return &file_api_common_proto_enumTypes[0]
+}
+
+func (x StreamAs) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StreamAs.Descriptor instead.
+func (StreamAs) EnumDescriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{0}
+}
+
 // Role is what a process or token holder is to the grid.
 type Role int32
 
@@ -84,11 +137,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_common_proto_enumTypes[0].Descriptor()
+	return file_api_common_proto_enumTypes[1].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_api_common_proto_enumTypes[0]
+	return &file_api_common_proto_enumTypes[1]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -97,7 +150,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_common_proto_rawDescGZIP(), []int{0}
+	return file_api_common_proto_rawDescGZIP(), []int{1}
 }
 
 type Claims_Holder int32
@@ -136,11 +189,11 @@ func (x Claims_Holder) String() string {
 }
 
 func (Claims_Holder) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_common_proto_enumTypes[1].Descriptor()
+	return file_api_common_proto_enumTypes[2].Descriptor()
 }
 
 func (Claims_Holder) Type() protoreflect.EnumType {
-	return &file_api_common_proto_enumTypes[1]
+	return &file_api_common_proto_enumTypes[2]
 }
 
 func (x Claims_Holder) Number() protoreflect.EnumNumber {
@@ -772,7 +825,8 @@ type Program struct {
 	Command        []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"` // with placeholders
 	Env            map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Outputs        []string               `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"` // globs
-	Stream         bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	Stream         bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`  // inputs are URLs, and need no room on the disk; a stream_as overrides it
+	StreamAs       StreamAs               `protobuf:"varint,64,opt,name=stream_as,json=streamAs,proto3,enum=tess.v1.StreamAs" json:"stream_as,omitempty"`
 	Slices         uint32                 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
 	Merge          []string               `protobuf:"bytes,6,rep,name=merge,proto3" json:"merge,omitempty"` // already split into words
 	KeepSteps      bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
@@ -846,6 +900,13 @@ func (x *Program) GetStream() bool {
 		return x.Stream
 	}
 	return false
+}
+
+func (x *Program) GetStreamAs() StreamAs {
+	if x != nil {
+		return x.StreamAs
+	}
+	return StreamAs_STREAM_AS_UNSPECIFIED
 }
 
 func (x *Program) GetSlices() uint32 {
@@ -1376,12 +1437,13 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\xc4\x04\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xf4\x04\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
 	"\aoutputs\x18\x03 \x03(\tR\aoutputs\x12\x16\n" +
-	"\x06stream\x18\x04 \x01(\bR\x06stream\x12\x16\n" +
+	"\x06stream\x18\x04 \x01(\bR\x06stream\x12.\n" +
+	"\tstream_as\x18@ \x01(\x0e2\x11.tess.v1.StreamAsR\bstreamAs\x12\x16\n" +
 	"\x06slices\x18\x05 \x01(\rR\x06slices\x12\x14\n" +
 	"\x05merge\x18\x06 \x03(\tR\x05merge\x12\x1d\n" +
 	"\n" +
@@ -1447,7 +1509,12 @@ const file_api_common_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"9\n" +
 	"\tSelection\x12\x12\n" +
 	"\x04tree\x18\x01 \x01(\tR\x04tree\x12\x18\n" +
-	"\acolumns\x18\x02 \x03(\tR\acolumns*\xd7\x01\n" +
+	"\acolumns\x18\x02 \x03(\tR\acolumns*a\n" +
+	"\bStreamAs\x12\x19\n" +
+	"\x15STREAM_AS_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eSTREAM_AS_HTTP\x10\x01\x12\x12\n" +
+	"\x0eSTREAM_AS_ROOT\x10\x02\x12\x12\n" +
+	"\x0eSTREAM_AS_FILE\x10\x03*\xd7\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1480,44 +1547,46 @@ func file_api_common_proto_rawDescGZIP() []byte {
 	return file_api_common_proto_rawDescData
 }
 
-var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_common_proto_goTypes = []any{
-	(Role)(0),          // 0: tess.v1.Role
-	(Claims_Holder)(0), // 1: tess.v1.Claims.Holder
-	(*Resources)(nil),  // 2: tess.v1.Resources
-	(*Needs)(nil),      // 3: tess.v1.Needs
-	(*AttemptID)(nil),  // 4: tess.v1.AttemptID
-	(*File)(nil),       // 5: tess.v1.File
-	(*Input)(nil),      // 6: tess.v1.Input
-	(*Manifest)(nil),   // 7: tess.v1.Manifest
-	(*Member)(nil),     // 8: tess.v1.Member
-	(*Stored)(nil),     // 9: tess.v1.Stored
-	(*Program)(nil),    // 10: tess.v1.Program
-	(*Claims)(nil),     // 11: tess.v1.Claims
-	(*Mark)(nil),       // 12: tess.v1.Mark
-	(*History)(nil),    // 13: tess.v1.History
-	(*Selection)(nil),  // 14: tess.v1.Selection
-	nil,                // 15: tess.v1.File.StampsEntry
-	nil,                // 16: tess.v1.Program.EnvEntry
+	(StreamAs)(0),      // 0: tess.v1.StreamAs
+	(Role)(0),          // 1: tess.v1.Role
+	(Claims_Holder)(0), // 2: tess.v1.Claims.Holder
+	(*Resources)(nil),  // 3: tess.v1.Resources
+	(*Needs)(nil),      // 4: tess.v1.Needs
+	(*AttemptID)(nil),  // 5: tess.v1.AttemptID
+	(*File)(nil),       // 6: tess.v1.File
+	(*Input)(nil),      // 7: tess.v1.Input
+	(*Manifest)(nil),   // 8: tess.v1.Manifest
+	(*Member)(nil),     // 9: tess.v1.Member
+	(*Stored)(nil),     // 10: tess.v1.Stored
+	(*Program)(nil),    // 11: tess.v1.Program
+	(*Claims)(nil),     // 12: tess.v1.Claims
+	(*Mark)(nil),       // 13: tess.v1.Mark
+	(*History)(nil),    // 14: tess.v1.History
+	(*Selection)(nil),  // 15: tess.v1.Selection
+	nil,                // 16: tess.v1.File.StampsEntry
+	nil,                // 17: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
-	2,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	15, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
-	5,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
-	6,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
-	8,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	16, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
-	0,  // 6: tess.v1.Claims.role:type_name -> tess.v1.Role
-	1,  // 7: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	12, // 8: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
-	4,  // 9: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	12, // 10: tess.v1.History.newest:type_name -> tess.v1.Mark
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
+	16, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	6,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
+	7,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
+	9,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
+	17, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	0,  // 6: tess.v1.Program.stream_as:type_name -> tess.v1.StreamAs
+	1,  // 7: tess.v1.Claims.role:type_name -> tess.v1.Role
+	2,  // 8: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
+	13, // 9: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	5,  // 10: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	13, // 11: tess.v1.History.newest:type_name -> tess.v1.Mark
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1531,7 +1600,7 @@ func file_api_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

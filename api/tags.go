@@ -20,6 +20,8 @@ const (
 	NightsTag = ownTag + "nights"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
+	// FuseTag is on those whose files can fetch what is read. The others copy the inputs of STREAM_AS_FILE whole.
+	FuseTag = ownTag + "fuse"
 
 	ownTag = "tess="
 	// The matchmaker gives a sitesTag to the pilots that have one of its sites' tokens, and takes no pilot's word for it.

@@ -25,6 +25,7 @@ type gathering struct {
 	taken   int64 // and how much of it is
 	batches []batch
 	held    int64
+	first   []*extent // what await has yet to see
 }
 
 type batch struct {
@@ -44,6 +45,9 @@ func (r *response) gather(parts []part, ahead int64) *gathering {
 	r.run.touch(parts...)
 	g := &gathering{resp: r, parts: parts, ahead: ahead}
 	g.fill()
+	for _, b := range g.batches {
+		g.first = append(g.first, b.extents...)
+	}
 	return g
 }
 
@@ -66,15 +70,13 @@ func (g *gathering) fill() {
 	}
 }
 
-// await returns once all has come that is being fetched.
+// await returns once all has come that gather began to fetch. It comes before send, and may be called again.
 func (g *gathering) await(ctx context.Context) error {
-	for _, b := range g.batches {
-		for _, e := range b.extents {
-			if err := g.wait(ctx, e); err != nil {
-				return err
-			}
-			g.resp.arrived(e.length())
+	for ; len(g.first) > 0; g.first = g.first[1:] {
+		if err := g.wait(ctx, g.first[0]); err != nil {
+			return err
 		}
+		g.resp.arrived(g.first[0].length())
 	}
 	return nil
 }

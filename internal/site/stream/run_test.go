@@ -151,7 +151,7 @@ func TestOnlyWaitsForAColdOrSlowCacheAddUp(t *testing.T) {
 		bytes        int64
 		missed, held bool
 	}{{29e6, false, false}, {29e6, true, true}, {1e6, false, true}} {
-		if r := (&response{run: run, began: time.Now(), bytes: c.bytes, missed: c.missed, waited: 600 * time.Millisecond}); r.heldUp() != c.held {
+		if r := (&response{run: run, began: time.Now(), waits: waits{bytes: c.bytes, missed: c.missed, waited: 600 * time.Millisecond}}); r.heldUp() != c.held {
 			t.Errorf("wrong for %+v", c)
 		}
 	}
