@@ -63,7 +63,7 @@ type supervisor struct {
 	setup
 	link    *link
 	rebuilt hostFolders
-	handed  []*os.File // to the pilot, once the sandbox is built
+	handed  []*os.File    // to the pilot, once the sandbox is built
 	orders  chan delivery // closed when the pilot is gone
 	fence   *fence.Fence  // nil until a program needs one
 	files   unix.Rlimit   // the limit on open files that programs get

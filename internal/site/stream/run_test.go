@@ -167,7 +167,7 @@ func TestAReadThatIsDroppedAtOnceIsClearedByAskingAgain(t *testing.T) {
 			r := newRig(t)
 			run := r.current()
 			for i, ranges := range []string{"bytes=0-9", c.again} {
-				resp := &response{run: run, asked: asked{ranges: ranges}, began: time.Now(), firstWrite: time.Now().Add(-c.dropped), longest: patience}
+				resp := &response{run: run, asked: asked{ranges: ranges}, began: time.Now(), firstWrite: time.Now().Add(-c.dropped), waits: waits{longest: patience}}
 				run.add(resp)
 				resp.end(i == 1)
 			}
