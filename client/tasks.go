@@ -76,7 +76,10 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	spec := cmp.Or(proto.CloneOf(s.Spec), &api.TaskSpec{})
 	var warnings []string
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
-	if spec.GetProgram().GetWholeReads() && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
+	if p := spec.GetProgram(); p != nil {
+		p.SetStreaming(p.Streaming())
+	}
+	if spec.GetProgram().NeedsNights() && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
 		// A leader of release 0.6 would give the task to a pilot that does not know the option.
 		spec.Needs = cmp.Or(spec.GetNeeds(), &api.Needs{})
 		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)

@@ -53,7 +53,7 @@ type taskOptions struct {
 	DiscardFiles bool           `yaml:"discard-files"`
 	Env          settings       `yaml:"env"`
 	Text         list           `yaml:"text"`
-	Stream       bool           `yaml:"stream"`
+	Stream       streamForm     `yaml:"stream"`
 	WholeReads   bool           `yaml:"whole-reads"`
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
@@ -124,8 +124,8 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.MaxJobs, "max-jobs", 0, "run only the first `N` jobs (default all)")
 	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; ** is any depth; may repeat (default: every new file)")
 	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
-	f.BoolVar(&o.Stream, "stream", false, "give inputs as URLs that fetch only what is read, not as paths")
-	f.BoolVar(&o.WholeReads, "whole-reads", false, "with --stream, fail a job that leaves any response before its end, as after a timeout of its own")
+	f.VarPF(&o.Stream, "stream", "", "fetch only what is read, of inputs in this `FORM`: file for paths, root for root:// URLs, or http").NoOptDefVal = "http"
+	f.BoolVar(&o.WholeReads, "whole-reads", false, "with --stream=http, fail a job that leaves any response before its end, as after a timeout of its own")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
@@ -191,12 +191,13 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Name: o.Name, Software: o.Software, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
 		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private, Priority: o.Priority,
 		Program: &api.Program{
-			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
+			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
 			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp, WholeReads: o.WholeReads,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}
+	spec.Program.SetStreaming(api.StreamAs(o.Stream))
 	for _, name := range o.Text {
 		spec.Text = append(spec.Text, strings.Trim(name, "{}"))
 	}

@@ -17,6 +17,8 @@ type Task struct {
 	Mixed  bool       // some job may fit a pilot that Needs does not
 	Needs  *api.Needs // of jobs that have none of their own
 	Stream bool
+	// StreamsFiles is set if Stream holds only on a pilot with api.FuseTag.
+	StreamsFiles bool
 	// Checkpoints is set if its program saves its own state, and SaveEveryS if its user has said how often.
 	Checkpoints bool
 	SaveEveryS  float64

@@ -57,7 +57,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	t := &task{
 		Task: &Task{
 			ID: id, User: info.GetUser(), Jobs: info.GetSpan(), Mixed: info.GetMixed(), Needs: spec.GetNeeds(),
-			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
+			Stream: spec.GetProgram().Streams(), StreamsFiles: spec.GetProgram().StreamsFiles(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),

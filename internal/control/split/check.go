@@ -63,6 +63,9 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
 	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
+	if p := frozen.GetProgram(); p != nil {
+		p.SetStreaming(p.Streaming())
+	}
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	need := func(tag string, needed bool) {
 		if needed && !slices.Contains(frozen.GetNeeds().GetTags(), tag) {
@@ -71,7 +74,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
 	need(api.PacksTag, scriptTakesValues(spec)) // which tells it from a stored task of release 0.4: see queue.RulesMatter
-	need(api.NightsTag, spec.GetProgram().GetWholeReads())
+	need(api.NightsTag, spec.GetProgram().NeedsNights())
 	return frozen, err
 }
 
@@ -118,8 +121,10 @@ func checkProgram(p *api.Program) error {
 		return invalid("the task has no command: put it after --")
 	case uses(p.GetCommand(), "\x00") || uses(p.GetMerge(), "\x00"):
 		return invalid("the command has a zero byte")
-	case p.GetWholeReads() && !p.GetStream():
-		return invalid("--whole-reads needs --stream: a program that is given files makes no reads that tess could see")
+	case api.StreamAs_name[int32(p.GetStreamAs())] == "":
+		return invalid("this grid does not know that form of --stream")
+	case p.GetWholeReads() && p.Streaming() != api.StreamAs_STREAM_AS_HTTP:
+		return invalid("--whole-reads needs --stream=http: in any other form a program reads piece by piece, and tess cannot see where it meant to end")
 	case p.GetSlices() > maxSlices:
 		return invalid("--slices is %d, and the limit is %d", p.GetSlices(), maxSlices)
 	case len(p.GetMerge()) > 0 && p.GetKeepSteps():

@@ -35,6 +35,7 @@ type setup struct {
 // findFolders notes what a sandbox must show of the machine's own folders.
 func (s *setup) findFolders() error {
 	s.tenant = sandbox.Tenant{User: s.b.GetUser(), Mounts: map[string]string{}}
+	s.tenant.Fuse = s.b.GetProgram().StreamsFiles() && len(s.b.GetInputs()) > 0 && s.runner.cfg.Sandboxes.Fuse() == nil
 	for _, tag := range s.b.GetNeeds().GetTags() {
 		repo, wanted := strings.CutPrefix(tag, api.CVMFSTag)
 		if !wanted {

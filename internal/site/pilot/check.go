@@ -66,7 +66,7 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	if why := p.boxes.Cgroups(); why != nil {
 		found[4].Detail = fmt.Sprintf("jobs are held to theirs by watching, since %v", why)
 	}
-	found = append(found, p.checkTracing(), p.checkFence())
+	found = append(found, p.checkTracing(), p.checkFence(), p.checkFuse())
 	if p.cfg.Invitation == nil {
 		return append(found, Finding{"grid", Limited, "not tried: add --join"})
 	}
@@ -78,6 +78,13 @@ func (p *Pilot) checkTracing() Finding {
 		return Finding{"tracing", Limited, fmt.Sprintf("none (%v): a brief fault of the disk, or a signal to a program alone, may go unseen", why)}
 	}
 	return finding("tracing", nil, "jobs' signals and errors are seen with ptrace")
+}
+
+func (p *Pilot) checkFuse() Finding {
+	if why := p.boxes.Fuse(); why != nil {
+		return Finding{"fuse", Limited, fmt.Sprintf("none (%v): the inputs of --stream=file are copied whole", why)}
+	}
+	return finding("fuse", nil, "the inputs of --stream=file are fetched as they are read")
 }
 
 func (p *Pilot) checkFence() Finding {
