@@ -174,7 +174,7 @@ func (h *handle) follow(x *extents, s span) {
 		h.streak, h.guessed = s, 0
 	}
 	h.streak.end = max(h.streak.end, s.end)
-	if h.streak.length() < streakBytes {
+	if h.streak.length() < streakBytes || s.length() > extentBytes { // a longer read is fetched many pieces at once as it is
 		return
 	}
 	const step = streakBytes / 4

@@ -52,7 +52,7 @@ func NewMount(device *os.File, pending func(thread uint32) []syscall.Signal) (*M
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
 	// Past the kernel's cache a read comes whole, and as it was asked. Before Linux 6.6 such a file could not be mapped.
-	if server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 && os.Getenv("TESS_TRY_PAGES") == "" {
+	if server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
 		m.flags |= fuse.FOPEN_DIRECT_IO
 	}
 	go server.Serve()

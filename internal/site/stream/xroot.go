@@ -40,7 +40,8 @@ func (s *Session) ServeRoot() error {
 	ctx, cancel := context.WithCancel(context.Background())
 	context.AfterFunc(ctx, func() { tcp.Close() })
 	s.root = &rootServer{session: s, memory: semaphore.NewWeighted(rootMemory), close: cancel}
-	s.prefix = "root://" + tcp.Addr().String() + "//" + s.secret
+	// ROOT takes a URL of this host for a local path, unless it names another user.
+	s.prefix = "root://tess-job@" + tcp.Addr().String() + "//" + s.secret
 	go func() {
 		for ctx.Err() == nil {
 			if conn, err := tcp.Accept(); err == nil {
