@@ -134,7 +134,7 @@ func objects(why error) bool {
 	return slices.ContainsFunc([]error{errOtherHistory, errRestored, errOtherLeader, errOvertaken}, func(e error) bool { return errors.Is(why, e) })
 }
 
-// choose picks the keepers: with room, at different sites, and otherwise those that need no state to be sent.
+// choose picks the keepers: with room, at different sites, central so that no answer waits for a region's link, and otherwise those that need no state to be sent.
 func (o *office) choose() {
 	var left []*store
 	for _, s := range o.stores {
@@ -146,7 +146,7 @@ func (o *office) choose() {
 	}
 	sites := map[string]bool{}
 	rank := func(s *store) (rank int) {
-		for _, worse := range []bool{s.short, s.node.Draining, sites[s.node.Site], s.held == 0 && !s.resumes, !s.chosen, s.node.Region != ""} {
+		for _, worse := range []bool{s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.held == 0 && !s.resumes, !s.chosen} {
 			if rank *= 2; worse {
 				rank++
 			}

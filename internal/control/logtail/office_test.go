@@ -95,3 +95,16 @@ func TestASmallGroupNeedsAllStoresButOne(t *testing.T) {
 	}
 	o.expectKeepers(t, "012")
 }
+
+func TestRegionalStoresKeepTheLogOnlyWhileCentralOnesAreAway(t *testing.T) {
+	o := following("a", "b", "c", "d")
+	o.store("3").node.Region = "r"
+	o.lost("0", errors.New("no answer"))
+	for _, name := range []string{"1", "2", "3"} {
+		o.acked(name, &api.TailAck{Held: 1})
+	}
+	o.expectKeepers(t, "123")
+	o.claimed("0", false)
+	o.acked("0", &api.TailAck{Held: 1})
+	o.expectKeepers(t, "012")
+}

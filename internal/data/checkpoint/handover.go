@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -144,7 +145,7 @@ func forEach(all []saved, send func(saved) error) error {
 
 // handToStores has two stores hold v. One is enough while a peer answers for another copy, which a draining cache cannot count on.
 func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh shelf, v saved) error {
-	stores := slices.DeleteFunc(s.node.Directory().Servers(api.Role_ROLE_STORE, ""), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
+	stores := slices.DeleteFunc(placement.AtCentre(s.node.Directory()), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
 	least := 1
 	if s.role == api.Role_ROLE_CACHE && s.draining() {
 		least = copies

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -54,7 +55,7 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 			}
 		}
 	}
-	for _, n := range l.directory().Servers(api.Role_ROLE_STORE, "") {
+	for _, n := range placement.AtCentre(l.directory()) {
 		stores = append(stores, listing{server: server{l.stores, n.GetAddress()}, latest: l.resume[0]})
 	}
 	failed := l.ask(ctx, &s, caches, patience)

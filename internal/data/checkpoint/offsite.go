@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
@@ -80,7 +81,7 @@ func (c *uploader) run(ctx context.Context) {
 
 func (c *uploader) takeTurn(ctx context.Context, client *liveness.Client, turn time.Duration) {
 	d, region := c.node.Directory(), c.node.Region
-	stores := content.Rendezvous(content.Key(c.node.Name), d.Servers(api.Role_ROLE_STORE, ""),
+	stores := content.Rendezvous(content.Key(c.node.Name), placement.AtCentre(d),
 		func(n *api.Node) (string, int64) { return n.GetName(), 1 })
 	if len(stores) == 0 {
 		return

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -103,7 +104,7 @@ func (c *Client) partHolders(id *api.AttemptID, caches []*api.Node) (all []serve
 	for _, n := range c.caches.Prefer(rank(partsPath(id), c.today(caches)), c.patience()) {
 		all = append(all, server{c.caches, n.GetAddress()})
 	}
-	for _, n := range c.stores.Prefer(c.directory().Servers(api.Role_ROLE_STORE, ""), c.patience()) {
+	for _, n := range c.stores.Prefer(placement.AtCentre(c.directory()), c.patience()) {
 		all = append(all, server{c.stores, n.GetAddress()})
 	}
 	return all

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -56,7 +57,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	}
 	if !stored && ctx.Err() == nil {
 		var more []*delivery
-		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), c.directory().Servers(api.Role_ROLE_STORE, "")))
+		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), placement.AtCentre(c.directory())))
 		failed = append(failed, more...)
 	}
 	if stored {

@@ -104,6 +104,21 @@ func Partners(d *api.Directory, holder *api.Node, object string) []*api.Node {
 	return rank(others, holder.GetRegion(), object, (*api.Node).GetDraining, func(n *api.Node) bool { return site(n) == site(holder) })
 }
 
+// Elsewhere returns those of some stores that are at another site than a holder.
+func Elsewhere(stores []*api.Node, holder *api.Node) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return site(n) == site(holder) })
+}
+
+// Seconds returns the Partners whose copy lets an upload commit. Two central stores of one site do while no other site answers,
+// so that a grid of two sites outlives one. A region that is cut off waits.
+func Seconds(d *api.Directory, holder *api.Node, object string) []*api.Node {
+	partners := Partners(d, holder, object)
+	if apart := Elsewhere(partners, holder); len(apart) > 0 && !Among(AtCentre(d), holder) {
+		return apart
+	}
+	return partners
+}
+
 // AtCentre returns the stores for what must outlive its region, or be in reach of all: the central ones, or all if they are too few.
 func AtCentre(d *api.Directory) []*api.Node {
 	central := slices.DeleteFunc(all(d), func(n *api.Node) bool { return n.GetRegion() != Centre })

@@ -3,6 +3,7 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -32,6 +33,9 @@ func TestRepairAndDroppingAgree(t *testing.T) {
 			sites[i] = []string{"", "a", "a", "b"}[random.IntN(4)]
 		}
 		d, object := grid(uint32(2+random.IntN(2)), sites...), fmt.Sprint("task/", i)
+		for _, n := range d.Nodes[:random.IntN(len(sites))] {
+			n.Region = []string{"r0", "r1"}[random.IntN(2)]
+		}
 		p, holders := Of(d), d.GetNodes()[:1+random.IntN(len(sites))]
 		keepers := p.Keepers(holders, object)
 		if len(keepers) != min(len(holders), p.Copies) || Apart(keepers) != Apart(holders) {
@@ -80,5 +84,54 @@ func TestRoomCountsEachObjectOnSeveralStores(t *testing.T) {
 		if room, _ := p.Room(nodes); room != c.room || p.Shortfall(nodes) != c.shortfall {
 			t.Errorf("%+v: got a room of %d and a shortfall of %d", c, room, p.Shortfall(nodes))
 		}
+	}
+}
+
+// regional has three central stores, three at two sites of r0, and one in r1. r2 has none.
+func regional() *api.Directory {
+	d := grid(0, "c0", "c1", "c2", "a", "a", "b", "d")
+	for i, region := range []string{"r0", "r0", "r0", "r1"} {
+		d.Nodes[3+i].Region = region
+	}
+	return d
+}
+
+func TestCopiesGoToTheNearestTwoSitesAndStayThere(t *testing.T) {
+	d := regional()
+	for i := range 200 {
+		object := fmt.Sprint("task/", i)
+		for from, want := range map[string]string{"r0": `["r0"]`, "r1": `["r1" ""]`, "r2": "[]", Centre: "[]"} {
+			first := Order(d, from, object)[0]
+			holders := []*api.Node{first, Seconds(d, first, object)[0]}
+			regions := Regions(d, names(holders)...)
+			if fmt.Sprintf("%q", regions) != want || !Apart(holders) {
+				t.Fatalf("from %q, %s goes to %v", from, object, holders)
+			}
+			for _, reader := range []string{"r0", "r1", "r2", Centre} {
+				if source := Sources(d, reader, regions, object)[0]; !Among(holders, source) || To(source, reader) > min(To(first, reader), To(holders[1], reader)) {
+					t.Fatalf("a reader in %q asks %v for what %v hold", reader, source, holders)
+				}
+			}
+			afterOutages := holders
+			for _, n := range AtCentre(d) {
+				if !Among(holders, n) {
+					afterOutages = append(afterOutages, n)
+				}
+			}
+			if kept := Of(d).Keepers(afterOutages, object); !Among(kept, holders[0]) || !Among(kept, holders[1]) {
+				t.Fatalf("%v keep what went to %v", kept, holders)
+			}
+		}
+	}
+	if seconds := Seconds(d, d.Nodes[3], ""); Among(seconds, d.Nodes[4]) {
+		t.Error("two stores of one regional site let an output commit")
+	}
+}
+
+func TestASlowStoreGoesJustBehindTheOneThatOutranIt(t *testing.T) {
+	outrun := map[string]string{"s0": "s2", "s3": "s1", "s4": "removed"}
+	got := BySpeed(regional().Nodes, func(n *api.Node) string { return outrun[n.GetName()] })
+	if order := strings.Join(names(got), " "); order != "s1 s2 s0 s3 s4 s5 s6" {
+		t.Error(order)
 	}
 }
