@@ -48,7 +48,7 @@ func (b *backlog) add(e entry) {
 		return
 	}
 	if old != nil {
-		e.lack = max(e.lack, old.lack)
+		e.lack, e.tries = max(e.lack, old.lack), old.tries
 	}
 	b.put(e.id, &e)
 }
@@ -133,4 +133,14 @@ func (b *backlog) counts() [lacks]int {
 	counts := b.lacking
 	counts[secondCopy] += max(b.missed, b.missedBefore)
 	return counts
+}
+
+// tries is how often an object's repair has been tried.
+func (b *backlog) tries(id packs.ID) int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if e := b.entries[id]; e != nil {
+		return e.tries
+	}
+	return 0
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/placement"
@@ -18,17 +20,25 @@ import (
 // copyPath takes a parcel from another store, and answers with a receipt.
 const copyPath = "/v1/copy"
 
-// opener gives a parcel and its size, once for each store that it is sent to.
-type opener func() (io.ReadCloser, int64, error)
+// opener gives a parcel, once for each store that it is sent to.
+type opener func() (io.ReadCloser, error)
 
 func (s *server) opener(id packs.ID, wrap func(io.Reader) io.Reader) opener {
-	return func() (io.ReadCloser, int64, error) {
+	return func() (io.ReadCloser, error) {
 		object, err := s.disk.Open(id)
 		if err != nil {
-			return nil, 0, err
+			return nil, err
 		}
-		return readCloser{wrap(object), object}, object.Size(), nil
+		return readCloser{wrap(object), object}, nil
 	}
+}
+
+// A shipment is an object on its way to another store.
+type shipment struct {
+	id   packs.ID
+	size int64
+	mode packs.Mode
+	open opener
 }
 
 // self is this store as placement sees it.
@@ -40,11 +50,17 @@ func (s *server) partners(key string) []*api.Node {
 	return placement.Partners(s.Directory(), s.self(), key)
 }
 
+// seconds returns the stores that may take the second copy of an upload, best first.
+func (s *server) seconds(key string) []*api.Node {
+	return s.racer.Prefer(placement.Seconds(s.Directory(), s.self(), key), s.patience())
+}
+
 // secondCopy returns another store's receipt.
-func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (string, error) {
+func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
 	failures, status := []string{"no other store took a copy"}, http.StatusServiceUnavailable
-	for _, peer := range s.peers.Prefer(s.partners(id.Key), s.patience()) {
-		receipt, err := s.send(ctx, peer, id, packs.Once, open)
+	peers := s.seconds(c.id.Key)
+	for i, peer := range peers {
+		receipt, err := s.send(ctx, c, peer, placement.Elsewhere(peers[i+1:], s.self()))
 		if err == nil {
 			return receipt, nil
 		}
@@ -58,11 +74,36 @@ func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (stri
 	return "", refuse(status, "%s", strings.Join(failures, "; "))
 }
 
-func (s *server) send(ctx context.Context, peer *api.Node, id packs.ID, mode packs.Mode, open opener) (string, error) {
-	body, size, err := open()
+// send returns the receipt of a peer or, if that one is late, of a faster one of the others.
+func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []*api.Node) (string, error) {
+	var raced atomic.Bool
+	receipt, err := s.racer.Race(ctx, storeclient.Transfer{
+		From: s.Region, Size: c.size, Token: s.Token(auth.Store), Patience: s.patience(), LateAfter: storeclient.LateAfter(s.patience()),
+		Send: func(ctx context.Context, to *api.Node, progress *storeclient.Progress) ([]byte, error) {
+			raced.CompareAndSwap(false, to != peer)
+			receipt, err := s.sendTo(ctx, c, to, progress)
+			return []byte(receipt), err
+		},
+	}, peer, others)
+	if raced.Load() {
+		s.countLater(c.id)
+	}
+	return string(receipt), err
+}
+
+// countLater has an object's copies counted once those that are on their way have landed, since it may have too many.
+func (s *server) countLater(id packs.ID) {
+	s.backlog.add(entry{id: id, due: time.Now().Add(s.patience())})
+}
+
+func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progress *storeclient.Progress) (string, error) {
+	var body io.ReadCloser
+	var err error
+	progress.Aside(func() { body, err = c.open() })
 	if err != nil {
 		return "", err
 	}
+	id, mode := c.id, c.mode
 	path := copyPath + storeclient.Query(id.Key, id.Hash)
 	if mode != packs.Once {
 		path += "&repair=1"
@@ -71,7 +112,7 @@ func (s *server) send(ctx context.Context, peer *api.Node, id packs.ID, mode pac
 		path += "&sparing=1"
 	}
 	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
-		Token: s.Token(auth.Store), Body: body, Size: size}, s.patience())
+		Token: s.Token(auth.Store), Body: progress.Reader(body, 0), Size: c.size}, s.patience())
 	switch liveness.Status(err) {
 	case http.StatusInsufficientStorage:
 		if mode != packs.Sparing { // or else it may well have room for uploads
@@ -95,7 +136,7 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	defer s.recheck(id, s.surveys.Load())
+	defer s.recheck(r.Context(), id, s.surveys.Load())
 	mode, holdings := packs.Once, s.holdings()
 	if query := r.URL.Query(); query.Has("sparing") {
 		mode = packs.Sparing

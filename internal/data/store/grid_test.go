@@ -7,10 +7,13 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -44,12 +47,19 @@ type grid struct {
 type testStore struct {
 	*node.Node
 	stop   func()
-	frozen sync.RWMutex // held for writing while no byte may move
-	moved  atomic.Int64 // bytes of requests to it, and of its answers
+	frozen sync.RWMutex                 // held for writing while no byte may move
+	moved  atomic.Int64                 // bytes of requests to it, and of its answers
+	intake atomic.Pointer[rate.Limiter] // if set, the bytes a second that reach it
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
 	return newGridOn(t, &api.Settings{LeaseS: 0.4}, anyAddress, cfg, sites...)
+}
+
+// patient is for stores that take one another for away only when it has stopped, however busy the machine is. Copies are then just where the policy puts them.
+func patient(cfg Config) Config {
+	cfg.LeastPatience = 5 * time.Minute
+	return cfg
 }
 
 func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) string, cfg Config, sites ...string) *grid {
@@ -59,6 +69,9 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 	var nodes []*node.Node
 	for i, site := range sites {
 		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site, Address: address(t)}}
+		if region, _, ok := strings.Cut(site, "-"); ok { // as in r0-a
+			s.Region = region
+		}
 		g.start(s)
 		g.stores, nodes = append(g.stores, s), append(nodes, s.Node)
 	}
@@ -67,12 +80,12 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 	g.connections = client
 	t.Cleanup(client.CloseIdleConnections)
 	g.client, g.raw = storeclient.New(client, g.Directory), liveness.NewClient(client)
-	g.client.GiveUpAfter = 20 * time.Second
+	g.client.GiveUpAfter, g.client.LeastPatience = 20*time.Second, cfg.LeastPatience
 	return g
 }
 
 func (g *grid) start(s *testStore) {
-	n := g.Join(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE, Site: s.Site, Address: s.Address}, s.Dir)
+	n := g.Join(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE, Region: s.Region, Site: s.Site, Address: s.Address}, s.Dir)
 	n.Listener = freezer{n.Listener, s}
 	s.Node, s.stop = n, g.Run(n, func(ctx context.Context) error { return Run(ctx, n, g.cfg) })
 }
@@ -106,6 +119,9 @@ func (c freezingConn) Write(p []byte) (int, error) {
 
 func (c freezingConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if limit := c.store.intake.Load(); limit != nil {
+		carry(limit, n)
+	}
 	c.store.moved.Add(int64(n))
 	return n, err
 }
@@ -211,3 +227,14 @@ func check(t testing.TB, err error) {
 }
 
 func anyAddress(testing.TB) string { return "" }
+
+// packet is how much one connection sends on a slow link before the next has its go.
+const packet = 4096
+
+func newLink(bytesPerS float64) *rate.Limiter { return rate.NewLimiter(rate.Limit(bytesPerS), packet) }
+
+func carry(link *rate.Limiter, bytes int) {
+	for ; bytes > 0; bytes -= packet {
+		_ = link.WaitN(context.Background(), min(bytes, packet)) // cannot fail
+	}
+}

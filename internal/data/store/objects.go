@@ -6,12 +6,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
@@ -60,7 +62,7 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 		return nil, err
 	}
 	surveys, holdings := s.surveys.Load(), s.holdings()
-	defer s.recheck(id, surveys)
+	defer s.recheck(r.Context(), id, surveys)
 	defer s.uploading.begin(id)()
 	keep := s.keepSmall
 	if m.Size > packs.SmallObject {
@@ -77,10 +79,16 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	return s.stored(beat.Follow(r.Context()), id, m, holdings, receipt)
 }
 
+// signer returns the store of a receipt that send has returned.
+func (s *server) signer(receipt string) *api.Node {
+	claims, _ := auth.Peek(receipt) // send has read it
+	return s.Directory().Node(claims.GetName())
+}
+
 // stillHeld reports whether the store that gave a receipt has the object now.
 func (s *server) stillHeld(ctx context.Context, id packs.ID, receipt string) bool {
-	claims, _ := auth.Peek(receipt) // send has read it
-	answer, ok := s.ask(ctx, []*api.Node{s.Directory().Node(claims.GetName())}, []packs.ID{id})[claims.GetName()]
+	store := s.signer(receipt)
+	answer, ok := s.ask(ctx, []*api.Node{store}, []packs.ID{id})[store.GetName()]
 	return ok && answer.Has[0]
 }
 
@@ -93,9 +101,9 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 	}
 	kept := make(chan error, 1)
 	go func() { kept <- s.keep(id, m, bytes.NewReader(files), packs.Once) }()
-	receipt, copyErr := s.secondCopy(ctx, id, func() (io.ReadCloser, int64, error) {
-		return io.NopCloser(bytes.NewReader(data)), m.Size, nil
-	})
+	receipt, copyErr := s.secondCopy(ctx, shipment{id, m.Size, packs.Once, func() (io.ReadCloser, error) {
+		return io.NopCloser(bytes.NewReader(data)), nil
+	}})
 	if err := <-kept; err != nil {
 		return "", err
 	}
@@ -105,28 +113,37 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 	return receipt, copyErr
 }
 
-// keepLarge returns the receipt of the store of first choice, or "" if that one did not take the bytes as they came.
+// keepLarge passes the bytes on as they come. It returns another store's receipt, or "" if the store of first choice failed.
+// If that one is late, the rest is taken without it, and a faster one is sent the object from the disk.
 func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest, body io.Reader) (string, error) {
-	partners := s.partners(id.Key)
-	if len(partners) == 0 || s.peers.Avoided(partners[0].GetAddress()) {
+	peers := s.seconds(id.Key)
+	if len(peers) == 0 || s.peers.Avoided(peers[0].GetAddress()) {
 		return "", s.keep(id, m, body, packs.Once)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	passed, pass := io.Pipe()
-	receipt := make(chan string, 1)
+	receipt, kept := make(chan string, 1), make(chan struct{})
+	var opened atomic.Bool
+	open := func() (io.ReadCloser, error) {
+		if !opened.Swap(true) {
+			return readCloser{io.MultiReader(bytes.NewReader(m.Head()), io.LimitReader(passed, m.FileBytes())), passed}, nil
+		}
+		_ = passed.Close() // cannot fail
+		<-kept
+		return s.opener(id, unpaced)()
+	}
 	go func() {
 		defer passed.Close()
-		text, _ := s.send(ctx, partners[0], id, packs.Once, func() (io.ReadCloser, int64, error) { // finish tries again
-			return readCloser{io.MultiReader(bytes.NewReader(m.Head()), passed), passed}, m.Size, nil
-		})
+		text, _ := s.send(ctx, shipment{id, m.Size, packs.Once, open}, peers[0], placement.Elsewhere(peers[1:], s.self())) // finish tries again
 		receipt <- text
 	}()
 	tee := &optionalWriter{w: pass}
 	err := s.keep(id, m, io.TeeReader(body, tee), packs.Once)
-	if tee.written < m.FileBytes() {
+	if tee.offered < m.FileBytes() {
 		cancel() // first, so that the other store is not blamed
 	}
+	close(kept)
 	_ = pass.Close() // cannot fail
 	return <-receipt, err
 }
@@ -134,12 +151,12 @@ func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest,
 // An optionalWriter hides the failure of w.
 type optionalWriter struct {
 	w       io.Writer
-	written int64
+	offered int64
 }
 
 func (o *optionalWriter) Write(p []byte) (int, error) {
-	n, _ := o.w.Write(p)
-	o.written += int64(n)
+	_, _ = o.w.Write(p)
+	o.offered += int64(len(p))
 	return len(p), nil
 }
 
@@ -159,7 +176,7 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.secondCopy(beat.Follow(r.Context()), id, s.opener(id, beat.Watch))
+	receipt, err := s.secondCopy(beat.Follow(r.Context()), shipment{id, m.Size, packs.Once, s.opener(id, beat.Watch)})
 	if err != nil {
 		s.backlog.add(entry{id: id, lack: secondCopy})
 		return nil, err
@@ -202,8 +219,7 @@ func (s *server) receipt(id packs.ID, m *parcel.Manifest, holdings string) strin
 
 // stored answers an upload that this store has synced.
 func (s *server) stored(ctx context.Context, id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
-	other, _ := auth.Peek(otherReceipt) // send has read it
-	s.completeCopies(ctx, id, []*api.Node{s.self(), s.Directory().Node(other.GetName())})
+	s.completeCopies(ctx, id, []*api.Node{s.self(), s.signer(otherReceipt)})
 	stored := describe(id, m)
 	stored.Receipts = []string{s.receipt(id, m, holdings), otherReceipt}
 	return proto.Marshal(stored)

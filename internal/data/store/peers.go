@@ -22,8 +22,10 @@ type view struct {
 
 	others, up []*api.Node
 	statuses   map[string]*api.NodeStatus
-	inGrace    bool // some store is away, and not yet overdue
+	restarting map[string]bool // the stores that are away, and not yet overdue
 }
+
+func (v *view) inGrace() bool { return len(v.restarting) > 0 }
 
 type peerView struct {
 	generation, site string // generation is empty if it does not answer
@@ -63,7 +65,8 @@ func (s *server) watchPeers(ctx context.Context) error {
 	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
 	return s.every(ctx, func() bool {
 		others := s.partners("")
-		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, draining: s.draining(), policy: placement.Of(s.Directory()), others: others}
+		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{},
+			draining: s.draining(), policy: placement.Of(s.Directory()), others: others, returns: returns}
 		answers := s.ask(ctx, others, nil)
 		for _, peer := range others {
 			name := peer.GetName()
@@ -84,7 +87,13 @@ func (s *server) watchPeers(ctx context.Context) error {
 				awaySince[name] = time.Now()
 			}
 			overdue[name] = time.Since(awaySince[name]) > graceLeases*s.Directory().Lease()
-			v.inGrace = v.inGrace || !overdue[name]
+			if !overdue[name] {
+				v.restarting[name] = true
+			}
+		}
+		// A link that came back during the asking hides stores that hold copies, which would be made again across it.
+		if returns != v.returns && len(v.up) < len(others) {
+			return true
 		}
 		v.returns = returns
 		s.view.Store(v)

@@ -22,6 +22,8 @@ const (
 	batchesAtOnce = 8 // so that a survey does not wait a round trip for each
 	copiers       = 32
 	retryAfter    = 250 * time.Millisecond // doubles, up to half a lease
+	// nearTries take about as long as a store's grace.
+	nearTries = 8
 )
 
 var errPeerChanged = errors.New("a store has joined, stopped or started again")
@@ -33,7 +35,7 @@ func (s *server) survey(ctx context.Context) error {
 	done := false
 	return s.every(ctx, func() bool {
 		now := s.view.Load()
-		if now == nil || now.inGrace || s.outdated(now) {
+		if now == nil || now.inGrace() || s.outdated(now) {
 			return false
 		}
 		if !now.equal(target) || done && s.backlog.needsSurvey() {
@@ -146,15 +148,39 @@ type holding struct {
 	uploading  bool
 }
 
-// count asks the stores that are up about some objects. It fails if one is no longer as the view has it.
-func (s *server) count(ctx context.Context, v *view, ids []packs.ID) ([]holding, error) {
-	s.asked.Add(float64(len(ids) * len(v.up)))
+// countNearby is count, but asks other regions' stores only about the objects whose copies it has not found without them.
+func (s *server) countNearby(ctx context.Context, v *view, ids []packs.ID) ([]holding, error) {
+	near := slices.DeleteFunc(slices.Clone(v.up), func(n *api.Node) bool { return placement.To(n, s.Region) == placement.Foreign && !n.GetDraining() })
+	found, err := s.count(ctx, v, near, ids)
+	if err != nil || len(near) == len(v.up) {
+		return found, err
+	}
+	var places []int
+	var lacking []packs.ID
+	for i, h := range found {
+		if len(h.staying) < v.policy.Copies || !placement.Apart(h.staying) {
+			places, lacking = append(places, i), append(lacking, ids[i])
+		}
+	}
+	if len(lacking) == 0 {
+		return found, nil
+	}
+	again, err := s.count(ctx, v, v.up, lacking)
+	for i, h := range again {
+		found[places[i]] = h
+	}
+	return found, err
+}
+
+// count asks some of the stores that are up about some objects. It fails if one is no longer as the view has it.
+func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []packs.ID) ([]holding, error) {
+	s.asked.Add(float64(len(ids) * len(peers)))
 	if s.outdated(v) {
 		return nil, errPeerChanged
 	}
 	uploading := s.uploading.among(ids)
-	answers := s.ask(ctx, v.up, ids)
-	for _, peer := range v.up {
+	answers := s.ask(ctx, peers, ids)
+	for _, peer := range peers {
 		if answers[peer.GetName()].Generation != v.peers[peer.GetName()].generation {
 			return nil, errPeerChanged
 		}
@@ -166,7 +192,7 @@ func (s *server) count(ctx context.Context, v *view, ids []packs.ID) ([]holding,
 		if h.uploading = slices.Contains(uploading, i); !v.draining {
 			h.staying = []*api.Node{self}
 		}
-		for _, peer := range v.up {
+		for _, peer := range peers {
 			if has := answers[peer.GetName()].Has[i]; has && peer.GetDraining() {
 				h.onDraining = true
 			} else if has {
@@ -179,7 +205,7 @@ func (s *server) count(ctx context.Context, v *view, ids []packs.ID) ([]holding,
 
 // batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
 func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
-	found, err := r.count(ctx, r.view, ids)
+	found, err := r.countNearby(ctx, r.view, ids)
 	if err != nil {
 		return err
 	}
@@ -212,22 +238,34 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 }
 
 // mend copies an object until its holders are as many, and as far apart, as the policy wants and the stores that are up allow.
+// Until it has been tried for some time, it goes no further than a store that may only be restarting: a copy that has crossed a link never comes back.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
-	for _, peer := range r.partners(id.Key) {
-		if !placement.Among(r.view.up, peer) || !r.view.policy.Adds(holders, peer) {
+	peers, furthest := placement.BySpeed(r.partners(id.Key), r.outrunByNeighbour), placement.Foreign
+	for i, peer := range peers {
+		name, distance := peer.GetName(), placement.To(peer, r.Region)
+		if distance > furthest || !r.view.policy.Adds(holders, peer) {
 			continue
 		}
-		err := r.copyTo(ctx, peer, id, len(holders))
-		if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
-			return nil // deleted or dropped meanwhile
+		awaited := r.view.restarting[name]
+		if placement.Among(r.view.up, peer) {
+			equals := slices.DeleteFunc(placement.Elsewhere(peers[i+1:], r.self()), func(n *api.Node) bool {
+				return placement.To(n, r.Region) != distance || !placement.Among(r.view.up, n) || !r.view.policy.Adds(holders, n)
+			})
+			holder, err := r.copyTo(ctx, peer, equals, id, len(holders))
+			if err == nil {
+				r.repairs.Inc()
+				holders = append(holders, holder)
+				continue
+			}
+			if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
+				return nil // deleted or dropped meanwhile
+			}
+			failure, awaited = fmt.Errorf("copy %s to %s: %w", id.Key, name, err), liveness.Status(err) != http.StatusInsufficientStorage
 		}
-		if err != nil {
-			failure = fmt.Errorf("copy %s to %s: %w", id.Key, peer.GetName(), err)
-			continue
+		if awaited && r.backlog.tries(id) < nearTries {
+			furthest = distance
 		}
-		r.repairs.Inc()
-		holders = append(holders, peer)
 	}
 	if failure != nil && ctx.Err() == nil {
 		r.repairWarnings.Do(func() { r.Log.Warn("repair is incomplete, and will be tried again", "error", failure) })
@@ -239,29 +277,41 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	return left
 }
 
+func (r repair) outrunByNeighbour(store *api.Node) string {
+	if by := r.racer.OutrunBy(store); by != "" && r.Directory().Node(by).GetRegion() == store.GetRegion() {
+		return by
+	}
+	return ""
+}
+
 // copyTo uses another store's reserve only for a last copy that no store which is away or draining can add to.
-func (r repair) copyTo(ctx context.Context, peer *api.Node, id packs.ID, copies int) error {
-	if copies < placement.Least && !r.view.draining && len(placement.Staying(r.view.up)) == len(r.view.others) {
-		_, err := r.send(ctx, peer, id, packs.Beside, r.opener(id, unpaced))
-		return err
-	}
+// It returns the store that took the copy, which is one of the others if the peer was late.
+func (r repair) copyTo(ctx context.Context, peer *api.Node, others []*api.Node, id packs.ID, copies int) (*api.Node, error) {
 	o, err := r.disk.Find(id)
-	if status := r.view.statuses[peer.GetName()]; err == nil && status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
-		err = refuse(http.StatusInsufficientStorage, "it has only its reserve left")
-	} else if err == nil {
-		_, err = r.send(ctx, peer, id, packs.Sparing, r.opener(id, unpaced))
+	if err != nil {
+		return nil, err
 	}
-	if liveness.Status(err) == http.StatusInsufficientStorage {
+	c := shipment{id, o.Size, packs.Sparing, r.opener(id, unpaced)}
+	if copies < placement.Least && !r.view.draining && len(placement.Staying(r.view.up)) == len(r.view.others) {
+		c.mode = packs.Beside
+	}
+	var receipt string
+	if status := r.view.statuses[peer.GetName()]; c.mode == packs.Sparing && status != nil && placement.SpaceOf(status).BelowReserve() < o.Size {
+		err = refuse(http.StatusInsufficientStorage, "it has only its reserve left")
+	} else {
+		receipt, err = r.send(ctx, c, peer, others)
+	}
+	if c.mode == packs.Sparing && liveness.Status(err) == http.StatusInsufficientStorage {
 		r.sparedAt.Store(new(time.Now()))
 	}
-	return err
+	return r.signer(receipt), err
 }
 
 // left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
 func (r repair) left(id packs.ID, holders []*api.Node, failure error) *entry {
 	r.noteSurplus(id, holders)
 	e := &entry{id: id, lack: lackOf(holders), due: time.Now().Add(retryAfter)}
-	if e.lack != secondCopy && (failure == nil && !r.view.inGrace || !r.wants(holders, r.view.others)) {
+	if e.lack != secondCopy && (failure == nil && !r.view.inGrace() || !r.wants(holders, r.view.others)) {
 		return nil
 	}
 	if e.lack == secondSite && len(holders) < r.view.policy.Copies {
@@ -301,8 +351,11 @@ func (s *server) completeCopies(ctx context.Context, id packs.ID, holders []*api
 
 // recheck adds to the backlog an object that a survey may have passed over while it arrived:
 // the store with its other copy may be the one that has lost its disk. since is s.surveys from before it arrived.
-func (s *server) recheck(id packs.ID, since uint64) {
+// It also adds one whose sender has gone, and so may have had other stores take it.
+func (s *server) recheck(sender context.Context, id packs.ID, since uint64) {
 	if s.surveys.Load() != since {
 		s.backlog.add(entry{id: id, lack: unknown})
+	} else if sender.Err() != nil {
+		s.countLater(id)
 	}
 }

@@ -44,9 +44,10 @@ const DefaultScrubRate = 50 << 20
 
 // Config is a store's own settings.
 type Config struct {
-	Capacity  int64                // bytes of objects; 0 leaves the disk as the only limit
-	ScrubRate int64                // bytes a second; 0 is DefaultScrubRate
-	Sync      func(*os.File) error // as in packs.Config
+	Capacity      int64                // bytes of objects; 0 leaves the disk as the only limit
+	ScrubRate     int64                // bytes a second; 0 is DefaultScrubRate
+	Sync          func(*os.File) error // as in packs.Config
+	LeastPatience time.Duration        // as in storeclient.Client
 }
 
 type server struct {
@@ -55,6 +56,7 @@ type server struct {
 	disk   *packs.Store
 	tail   *tail.Server
 	peers  *liveness.Client
+	racer  *storeclient.Racer
 	client *storeclient.Client // for plain callers
 	trees  memberTrees
 	boot   string // random, so that peers notice each start
@@ -95,7 +97,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
-	s.repairWarnings.Interval = 10 * time.Second
+	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers), 10*time.Second
 	s.trees.members, s.tickets.rounds = map[string]member{}, map[string]round{}
 	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
@@ -106,7 +108,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer func() { err = errors.Join(err, s.disk.Close()) }()
 
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
-	s.client.GiveUpAfter = 30 * time.Second
+	s.client.GiveUpAfter, s.client.LeastPatience = 30*time.Second, cfg.LeastPatience
 
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
 	stripes := new(stripe.Server)
@@ -117,6 +119,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("PUT "+storeclient.RestPath, s.answer(s.whileWell(s.uploadRest)), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
+	n.Handle("PUT "+storeclient.SamplePath, stripes.Wrap(s.answer(s.whileWell(s.sample))), auth.Store, capability, store)
+	n.Handle("POST "+storeclient.WayPath, &ways{directory: n.Directory}, auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
 	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(s.acceptCopy))), auth.Store, store)
@@ -143,7 +147,9 @@ func (s *server) open(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *server) patience() time.Duration { return liveness.Patience(s.Directory().Lease()) }
+func (s *server) patience() time.Duration {
+	return max(liveness.Patience(s.Directory().Lease()), s.cfg.LeastPatience)
+}
 
 func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining() }
 

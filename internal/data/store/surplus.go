@@ -68,7 +68,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 	var began, rest time.Time // began is zero between passes
 	return s.every(ctx, func() bool {
 		v := s.view.Load()
-		if v == nil || v.inGrace || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {
+		if v == nil || v.inGrace() || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {
 			return false
 		}
 		for _, peer := range v.up {
@@ -152,7 +152,7 @@ func (s *server) shed(ctx context.Context, v *view, objects []packs.Object) erro
 }
 
 func (s *server) findSurplus(ctx context.Context, v *view, ids []packs.ID) (found []surplus, _ error) {
-	holders, err := s.count(ctx, v, ids)
+	holders, err := s.count(ctx, v, v.up, ids)
 	for i, h := range holders {
 		if keepers := v.policy.Keepers(h.staying, ids[i].Key); !h.uploading && !placement.Among(keepers, s.self()) {
 			found = append(found, surplus{ids[i], keepers})

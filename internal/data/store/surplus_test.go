@@ -52,30 +52,22 @@ func (g *grid) standingOf(s *testStore) *api.NodeStatus {
 	return g.client.Holds(g.t.Context(), s.Token(auth.Store), []*api.Node{g.Directory().Node(s.Name)}, nil)[s.Name].Status()
 }
 
-// meantFor returns the two of three stores that are to keep an object, and the third. An upload may have used others,
-// since it passes over a store that a busy machine makes slow.
-func (g *grid) meantFor(stored *api.Stored) (keepers []*testStore, third *testStore) {
-	last := placement.Order(g.Directory(), placement.Centre, stored.Object)[2].GetName()
-	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return s.Name == last })]
-	return slices.DeleteFunc(slices.Clone(g.stores), func(s *testStore) bool { return s == third }), third
-}
-
 // withSurplus returns a grid with one object on all three stores, the two that are to keep it, and the third.
 func withSurplus(t *testing.T) (g *grid, stored *api.Stored, keepers []*testStore, third *testStore) {
-	g = newGrid(t, Config{}, "s0", "s1", "s2")
+	g = newGrid(t, patient(Config{}), "s0", "s1", "s2")
 	stored = g.putMany(1, 1)[0]
-	keepers, third = g.meantFor(stored)
-	away := g.holders(stored)[0]
-	away.stop()
-	g.awaitCopies(2, []*api.Stored{stored})
-	g.start(away)
+	keepers = g.holders(stored)
+	third = g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return !slices.Contains(keepers, s) })]
+	keepers[0].stop()
+	waittest.Until(t, "the repair", func() bool { return slices.Contains(g.holders(stored), third) })
+	g.start(keepers[0])
 	g.awaitCopies(3, []*api.Stored{stored})
 	return g, stored, keepers, third
 }
 
 func TestSurplusCopiesGoOnlyByTheLeadersDecision(t *testing.T) {
 	t.Parallel()
-	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
+	g := newGrid(t, patient(Config{}), "s0", "s0", "s1", "s2")
 	all := g.putMany(1, 60)
 	before := map[string][]*testStore{}
 	for _, stored := range all {
@@ -104,35 +96,32 @@ func TestSurplusCopiesGoOnlyByTheLeadersDecision(t *testing.T) {
 
 func TestNoCopyIsDroppedBesideABadOne(t *testing.T) {
 	t.Parallel()
-	g := newGrid(t, Config{ScrubRate: 1}, "s0", "s1", "s2")
+	g := newGrid(t, patient(Config{ScrubRate: 1}), "s0", "s1", "s2")
 	const object = "task/1/0/1/"
 	files := parceltest.Files{"result": parceltest.Noise(object, 2*scrubBurst)} // more than the scrub will ever get through
 	stored, err := g.put(object, files.Parcel(t))
 	check(t, err)
-	keepers, _ := g.meantFor(stored) // the third may rightly drop its own copy, bad or not
-	away := g.holders(stored)[0]
-	away.stop()
-	g.awaitCopies(2, []*api.Stored{stored})
-	g.start(away)
-	g.awaitCopies(3, []*api.Stored{stored})
+	keepers := g.holders(stored)
 	keepers[0].stop()
+	g.awaitSites(2, []*api.Stored{stored})
 	parceltest.Flip(t, keepers[0].Dir, files["result"])
 	g.deciding(func(store string) error {
-		if len(g.holders(stored)) < 3 && t.Context().Err() == nil { // a repair makes a good third if a busy machine has a store look away
+		if len(g.holders(stored)) < 3 { // the bad copy may be replaced while the third does not answer for its own
 			t.Errorf("%s asks to drop one of two good copies", store)
 		}
 		return nil
 	})
 	g.start(keepers[0])
 	ids := []packs.ID{{Key: object, Hash: parcel.HashFrom(stored.ManifestHash)}}
-	waittest.Until(t, "just the good copies to be counted", func() bool {
+	waittest.Until(t, "just two good copies to be counted", func() bool {
 		answers := g.client.Holds(t.Context(), keepers[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), ids)
 		good := g.holders(stored)
-		return len(answers) == 3 && !slices.ContainsFunc(g.stores, func(s *testStore) bool { return answers[s.Name].Has[0] != slices.Contains(good, s) })
+		if len(good) < 2 {
+			t.Fatalf("%d good copies are left", len(good))
+		}
+		return len(answers) == 3 && len(good) == 2 && !slices.ContainsFunc(g.stores, func(s *testStore) bool { return answers[s.Name].Has[0] != slices.Contains(good, s) })
 	})
-	if n := len(g.holders(stored)); n < 2 {
-		t.Errorf("%d good copies are left", n)
-	}
+	g.decide.Store(nil) // for while the stores stop
 }
 
 // The decision is held up while a keeper loses its disk and is repaired around.
@@ -198,7 +187,7 @@ func TestAStoreThatReturnsWithAnOldDiskObeysNoOldDecision(t *testing.T) {
 func TestRepairLeavesAReserveWhileAStoreIsAway(t *testing.T) {
 	t.Parallel()
 	const capacity = 2 << 20
-	g := newGrid(t, Config{Capacity: capacity}, "s0", "s1", "s2")
+	g := newGrid(t, patient(Config{Capacity: capacity}), "s0", "s1", "s2")
 	g.deciding(allow)
 	put := func(task, n int) (all []*api.Stored) {
 		for job := range n {
@@ -228,7 +217,7 @@ func TestRepairLeavesAReserveWhileAStoreIsAway(t *testing.T) {
 func TestAStoreWithANewDiskIsRefilledIntoItsReserve(t *testing.T) {
 	t.Parallel()
 	const object = "task/1/0/1/"
-	g := newGrid(t, Config{Capacity: 100_000}, "s0", "s1")
+	g := newGrid(t, patient(Config{Capacity: 100_000}), "s0", "s1")
 	stored, err := g.put(object, parceltest.Files{"result": parceltest.Noise(object, 95_000)}.Parcel(t))
 	check(t, err)
 	g.wipe(g.stores[0])
@@ -238,7 +227,7 @@ func TestAStoreWithANewDiskIsRefilledIntoItsReserve(t *testing.T) {
 
 func TestThreeCopiesAreMadeAtOnceAndKept(t *testing.T) {
 	t.Parallel()
-	g := newGridOn(t, &api.Settings{LeaseS: 2, Copies: 3}, anyAddress, Config{}, "s0", "s0", "s1", "s1")
+	g := newGridOn(t, &api.Settings{LeaseS: 2, Copies: 3}, anyAddress, patient(Config{}), "s0", "s0", "s1", "s1")
 	g.deciding(allow)
 	waittest.Until(t, "the first surveys", g.surveyed)
 	all := g.putMany(1, 20)
@@ -260,7 +249,7 @@ func TestThreeCopiesAreMadeAtOnceAndKept(t *testing.T) {
 func TestDroppingAmongFaultsEndsWithJustTheWantedCopies(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(7, 4))
-	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
+	g := newGrid(t, patient(Config{}), "s0", "s0", "s1", "s2")
 	var all []*api.Stored
 	for round := range 6 {
 		all = append(all, g.putMany(round+1, 15)...)
@@ -289,7 +278,7 @@ func TestDroppingAmongFaultsEndsWithJustTheWantedCopies(t *testing.T) {
 
 func TestAStoreIsToldOfASurplusCopyThatItsOwnSurveyMissed(t *testing.T) {
 	t.Parallel()
-	g := newGrid(t, Config{}, "s0", "s1", "s2")
+	g := newGrid(t, patient(Config{}), "s0", "s1", "s2")
 	g.deciding(allow)
 	all := g.putMany(1, 1)
 	waittest.Until(t, "the first surveys", g.surveyed)

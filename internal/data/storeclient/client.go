@@ -11,13 +11,11 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -60,18 +58,27 @@ type Client struct {
 	GiveUpAfter time.Duration
 	// Region is where the client runs, if not at the centre. Its stores are tried first.
 	Region string
+	// LeastPatience is for tests in which a busy machine must not make a store seem silent or late.
+	LeastPatience time.Duration
 
 	calls     *liveness.Client
+	racer     *Racer
 	directory func() *api.Directory
 }
 
 // New returns a client of the directory's stores. client must trust stores and have no timeout.
 func New(client *http.Client, directory func() *api.Directory) *Client {
-	return &Client{calls: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)}), directory: directory}
+	calls := liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)})
+	return &Client{calls: calls, racer: NewRacer(calls), directory: directory}
 }
 
 // HTTP returns a client for other requests to the same stores. A store that fails either is avoided by both.
 func (c *Client) HTTP() *liveness.Client { return c.calls }
+
+// Patience is how long a silence it sits through at first.
+func (c *Client) Patience() time.Duration {
+	return max(liveness.Patience(c.directory().Lease()), c.LeastPatience)
+}
 
 // Fixed is a directory of just these stores.
 func Fixed(stores []*api.Node) func() *api.Directory {
@@ -79,62 +86,25 @@ func Fixed(stores []*api.Node) func() *api.Directory {
 	return func() *api.Directory { return d }
 }
 
-// Put stores the parcel as the named object, and returns once two stores have synced it.
-// It may be repeated. It fails with parcel.ErrSource if the files changed since parcel.New.
-func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
-	return c.PutTelling(ctx, capability, object, p, func(bool) {})
-}
-
-// PutTelling is Put, and tells after each try whether the upload broke, so that no store had a word to say about it.
-func (c *Client) PutTelling(ctx context.Context, capability, object string, p *parcel.Parcel, tried func(broke bool)) (*api.Stored, error) {
-	stored, sent := &api.Stored{}, map[string]bool{}
-	u := &upload{calls: c.calls, parcel: p, query: Query(object, p.Hash), tried: tried}
-	order := func(d *api.Directory) []*api.Node { return placement.Order(d, c.Region, object) }
-	err := c.try(ctx, order, func(t *try) error {
-		req := liveness.Request{Method: http.MethodPost, Address: t.address, Name: t.name, Path: ObjectPath + Query(object, p.Hash), Token: capability}
-		var answer []byte
-		var err error
-		if sent[t.address] { // it may have lacked only a partner
-			answer, err = c.calls.Fetch(ctx, req, t.patience)
-		}
-		if !sent[t.address] || liveness.Status(err) == http.StatusNotFound {
-			sent[t.address] = true
-			answer, err = u.send(ctx, req, t)
-		}
-		tried(broke(err))
-		if liveness.Status(err) == http.StatusUnprocessableEntity {
-			return fmt.Errorf("%w files that changed after they were hashed: %w", parcel.ErrSource, err)
-		}
-		if err != nil {
-			return err
-		}
-		return proto.Unmarshal(answer, stored)
-	})
-	if err != nil {
-		return nil, fmt.Errorf("store %s: %w", object, err)
-	}
-	return stored, nil
-}
-
 // try is one call to one store.
 type try struct {
-	name, address string
-	patience      time.Duration
-	progressed    bool // set by the call if it got further than any before
+	store      *api.Node
+	later      []*api.Node // those that would be tried next
+	patience   time.Duration
+	progressed atomic.Bool // set by the call if it got further than any before
 }
 
 // try calls do for each store in turn, round after round, until it succeeds or cannot.
 func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node, do func(*try) error) error {
 	var failing time.Time
 	for round := 0; ; round++ {
-		d := c.directory()
-		patience := liveness.Patience(d.Lease())
-		stores := c.calls.Prefer(order(d), patience)
+		patience := c.Patience()
+		stores := c.racer.Prefer(order(c.directory()), patience)
 		var failures []error
 		var refused, missing int
-		for _, s := range stores {
+		for i, s := range stores {
 			// Each round waits longer, in case it is the link that is slow.
-			t := &try{name: s.GetName(), address: s.GetAddress(), patience: patience << min(round, 4)}
+			t := &try{store: s, later: stores[i+1:], patience: patience << min(round, 4)}
 			err := do(t)
 			switch status := liveness.Status(err); {
 			case err == nil, errors.Is(err, parcel.ErrSource), errors.Is(err, parcel.ErrLocal):
@@ -149,13 +119,13 @@ func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node
 				return fmt.Errorf("%w: %w", ErrRefused, err)
 			case status == http.StatusUnauthorized, status == http.StatusForbidden:
 				refused++ // one store may only be slow to learn a new key
-			case status == http.StatusNotFound, errors.Is(err, parcel.ErrCorrupt) && !t.progressed:
+			case status == http.StatusNotFound, errors.Is(err, parcel.ErrCorrupt) && !t.progressed.Load():
 				missing++
 			case status == http.StatusInsufficientStorage:
-				c.calls.Avoid(t.address, 4*patience)
+				c.calls.Avoid(s.GetAddress(), 4*patience)
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.GetName(), err))
-			if t.progressed || failing.IsZero() {
+			if t.progressed.Load() || failing.IsZero() {
 				failing = time.Now()
 			}
 			if c.GiveUpAfter > 0 && time.Since(failing) > c.GiveUpAfter {

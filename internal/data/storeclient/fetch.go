@@ -206,7 +206,7 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 		return placement.Sources(d, c.Region, stored.GetRegions(), stored.GetObject())
 	}
 	err := c.try(ctx, order, func(t *try) (err error) {
-		req := liveness.Request{Method: http.MethodGet, Address: t.address, Name: t.name, Path: ObjectPath + query, Token: capability}
+		req := liveness.Request{Method: http.MethodGet, Address: t.store.GetAddress(), Name: t.store.GetName(), Path: ObjectPath + query, Token: capability}
 		stream := &stream{ahead: first}
 		stream.Open = func(offset int64) (io.ReadCloser, error) {
 			req.From, stream.asked = offset, stream.ahead
@@ -219,7 +219,8 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 		if err == nil {
 			err = use(m, stream)
 		}
-		t.progressed, furthest = stream.Offset() > furthest, max(furthest, stream.Offset())
+		t.progressed.Store(stream.Offset() > furthest)
+		furthest = max(furthest, stream.Offset())
 		if errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) {
 			req.Method, req.Path, req.From = http.MethodPost, SuspectPath+query, 0
 			_, _ = c.calls.Fetch(ctx, req, t.patience) // a courtesy: the store's scrub would find it too

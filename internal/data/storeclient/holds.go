@@ -144,7 +144,7 @@ func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, id
 	for _, store := range stores {
 		wg.Go(func() {
 			text, err := c.calls.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: store.GetAddress(), Name: store.GetName(), Path: HoldsPath + query,
-				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, liveness.Patience(c.directory().Lease()))
+				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, c.Patience())
 			var h Holding
 			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {
 				mu.Lock()

@@ -24,7 +24,7 @@ func TestOutputsAreHeldForMaxWaitAndTheirLossCostsNoTry(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Hour)
 			defer cancel()
 			report, began := &api.Report{Outcome: outcome}, time.Now()
-			p.store(ctx, &api.Binding{Id: &api.AttemptID{Task: 1, Attempt: 1}}, report, result)
+			p.store(ctx, &api.Binding{Id: &api.AttemptID{Task: 1, Attempt: 1}}, report, storeclient.NewOutbox(p.stores, "site", p.notice.came).Letter(result))
 			return report, time.Since(began)
 		}
 

@@ -84,6 +84,7 @@ type Pilot struct {
 	uplink      *uplink
 	runner      *job.Runner
 	stores      *storeclient.Client
+	outbox      *storeclient.Outbox
 	checkpoints *checkpoint.Client
 }
 
@@ -159,6 +160,8 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	p.stores, p.checkpoints = data.stores, data.checkpoints
+	site, _ := auth.Peek(p.cfg.Invitation.GetToken()) // the grid has just accepted it
+	p.outbox = storeclient.NewOutbox(p.stores, site.GetName(), p.notice.came)
 	if err := p.watchHealth(ctx); err != nil {
 		return fmt.Errorf("watch the disk: %w", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/site/job"
 )
@@ -19,11 +20,11 @@ func didItsWork(report *api.Report) bool {
 
 // store uploads an attempt's result and notes that in its report. While the stores are away
 // or full, outputs are held for as long as a job may wait; a failure's logs only for a lease.
-func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *parcel.Parcel) {
+func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *storeclient.Letter) {
 	succeeded := didItsWork(report)
 	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
 	defer cancel(nil)
-	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result) {
+	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result.Parcel) {
 		return
 	}
 	hold := p.leastHold()
@@ -32,7 +33,8 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
-	stored, err := p.stores.PutTelling(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result, func(broke bool) { p.health.noteTry(b.GetId(), broke) })
+	result.ToCentre = report.GetPart() != nil
+	stored, err := result.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), func(broke bool) { p.health.noteTry(b.GetId(), broke) })
 	switch {
 	case err == nil:
 		report.Stored = stored
@@ -99,7 +101,7 @@ func (p *Pilot) loadPart(ctx context.Context, merge *api.Binding, part *api.Part
 	object := api.AttemptObject(&api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: part.GetPiece(), Attempt: part.GetAttempt()})
 	defer p.health.callStores(id)()
 	stores, d := *p.stores, p.uplink.directory()
-	if heard := len(part.GetHeard()); heard > 0 && heard >= len(d.Servers(api.Role_ROLE_STORE, ""))-1 { // so one that has it is up
+	if heard := len(part.GetHeard()); heard > 0 && heard >= len(placement.AtCentre(d))-1 { // so one that has it is up
 		stores.GiveUpAfter = checkpoint.WaitLeases * d.Lease()
 	}
 	manifest, err := stores.Extract(ctx, piece.GetPartsCapability(), &api.Stored{Object: object, ManifestHash: part.GetHash()}, dir)

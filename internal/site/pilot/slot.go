@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/site/job"
 )
 
@@ -31,12 +32,12 @@ type slot struct {
 	// not worth two requests, and usage over less says nothing of the job.
 	brief time.Duration
 
-	mu          sync.Mutex
-	phase       api.Held_Phase
-	report      *api.Report
-	resultBytes int64       // of a success that it is storing
-	trimmedTo   uint32      // as last asked
-	news        *time.Timer // pending word of a change that may not last
+	mu        sync.Mutex
+	phase     api.Held_Phase
+	report    *api.Report
+	result    *storeclient.Letter // of a success that it is storing
+	trimmedTo uint32              // as last asked
+	news      *time.Timer         // pending word of a change that may not last
 }
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
@@ -66,11 +67,12 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		}
 		report.Fit()
 		if result != nil && ctx.Err() == nil {
+			letter := l.outbox.Letter(result)
 			if didItsWork(report) {
-				s.noteResult(result.Size)
+				s.noteResult(letter)
 			}
 			s.enter(api.Held_PHASE_UPLOADING)
-			l.store(ctx, b, report, result)
+			l.store(ctx, b, report, letter)
 		}
 		if ctx.Err() != nil {
 			return
@@ -137,10 +139,10 @@ func (s *slot) enter(phase api.Held_Phase) {
 	s.tell()
 }
 
-func (s *slot) noteResult(bytes int64) {
+func (s *slot) noteResult(result *storeclient.Letter) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.resultBytes = bytes
+	s.result = result
 }
 
 func (s *slot) finish(report *api.Report) {
@@ -183,7 +185,10 @@ func (s *slot) describe(req *api.SyncRequest) {
 		req.Reports = append(req.Reports, s.report)
 		return
 	}
-	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo, ResultBytes: s.resultBytes}
+	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo}
+	if s.result != nil {
+		held.ResultBytes, held.UnsentBytes = s.result.Parcel.Size, s.result.Unsent()
+	}
 	if time.Since(s.began) >= s.brief || s.trimmedTo > 0 {
 		held.Usage = s.attempt.Usage()
 		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil

@@ -74,7 +74,10 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 		err = m.Copy(data, r)
 		w.data = data.Bytes()
 	} else {
-		err = s.receive(w, m, r)
+		w.file, err = s.receive(func(pack io.Writer) error {
+			_, _ = pack.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
+			return m.Copy(pack, r)
+		})
 		defer os.Remove(w.file) // already gone if it was kept
 	}
 	if err == nil {
@@ -86,25 +89,38 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 	return err
 }
 
-func (s *Store) receive(w *write, m *parcel.Manifest, r io.Reader) error {
+// receive returns the name of a new file that has been filled and synced. The caller removes it.
+func (s *Store) receive(fill func(io.Writer) error) (string, error) {
 	give := s.writes.Hold()
 	f, err := os.CreateTemp(s.path("incoming"), "")
 	give()
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer f.Close()
-	w.file = f.Name()
 	out := bufio.NewWriterSize(&flushingFile{file: f, turns: s.writes}, 256<<10)
-	_, _ = out.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
-	if err := m.Copy(out, r); err != nil {
-		return err
+	if err := fill(out); err != nil {
+		return f.Name(), err
 	}
 	if err := out.Flush(); err != nil {
-		return err
+		return f.Name(), err
 	}
 	defer s.writes.Hold()()
-	return s.cfg.Sync(f)
+	return f.Name(), s.cfg.Sync(f)
+}
+
+// Sample takes bytes as fast as Put would, and keeps none. It leaves a few off the disk, since an object's one sync is no measure of its bytes.
+func (s *Store) Sample(r io.Reader) error {
+	if _, err := io.CopyN(io.Discard, r, SmallObject); errors.Is(err, io.EOF) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	name, err := s.receive(func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
+	return errors.Join(err, os.Remove(name))
 }
 
 // A flushingFile keeps the disk at work while the bytes arrive.
