@@ -70,6 +70,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.BoolVar(&o.AnyUser, "any-user", false, "run even if the machine forbids the namespaces that keep jobs apart; any job can then read the site's token, and other users' jobs")
 	f.StringVar(&o.FallbackUser, "fallback-user", "", "if the machine cannot isolate jobs, serve only this `user`, whose jobs can then read the site's token")
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")
+	f.BoolVar(&o.NoFuse, "no-fuse", false, "do not use FUSE, as if the machine had none; the inputs of --stream=file are then copied whole")
 	f.BoolVar(&o.NoTracing, "no-tracing", false, "do not trace jobs, as if the machine forbade it; a brief fault of the disk may then go unseen")
 	f.StringArrayVar(&o.bar, "bar", nil, "an IP `address`, with or without a port, that jobs must not connect to; may repeat")
 	f.BoolVar(&o.Unbarred, "lend-metadata", false, "let jobs reach the cloud's metadata service, and so the machine's credentials")

@@ -27,7 +27,7 @@ func (p *Pilot) inspect() error {
 	var err error
 	boxes := sandbox.Config{
 		Dir: p.folder.cells(), Mounts: cfg.Mounts, Hide: cfg.Hide, Elsewhere: cfg.Elsewhere, MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
-		NoTracing: cfg.NoTracing,
+		NoTracing: cfg.NoTracing, NoFuse: cfg.NoFuse,
 	}
 	if boxes.Barred, err = cfg.barred(); err != nil {
 		return err
@@ -67,6 +67,9 @@ func (p *Pilot) inspect() error {
 	}
 	if cfg.Apptainer != "" {
 		tags = append(tags, api.ApptainerTag)
+	}
+	if p.boxes.Fuse() == nil {
+		tags = append(tags, api.FuseTag)
 	}
 	slices.Sort(tags)
 	host, err := os.Hostname()

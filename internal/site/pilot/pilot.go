@@ -53,6 +53,8 @@ type Config struct {
 	NoNamespaces bool
 	// NoTracing behaves as if it forbade ptrace.
 	NoTracing bool
+	// NoFuse behaves as if it had no FUSE.
+	NoFuse bool
 	// Barred is what jobs must not connect to, besides the clouds' metadata services. Unbarred lets them reach those.
 	Barred   fence.Barred
 	Unbarred bool
