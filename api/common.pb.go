@@ -839,6 +839,7 @@ type Program struct {
 	EntriesPerStep uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"` // 0 has the pilot size each run to about save_every_s
 	DiscardFiles   bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`         // without outputs, keep none of the files that the program makes
 	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
+	Columns        []string               `protobuf:"bytes,80,rep,name=columns,proto3" json:"columns,omitempty"`                                        // what it reads of `entries`, or of Events, as in Selection. Only a hint: it decides what is staged.
 	WholeReads     bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`               // with stream: a run fails if it leaves any response before its end
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -991,6 +992,13 @@ func (x *Program) GetStayUp() bool {
 		return x.StayUp
 	}
 	return false
+}
+
+func (x *Program) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
 }
 
 func (x *Program) GetWholeReads() bool {
@@ -1322,8 +1330,8 @@ func (x *History) GetAddress() string {
 // Selection is the columns of a tree that some jobs read. Its ID names it.
 type Selection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Tree          string                 `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`       // empty is every tree
-	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"` // names or patterns, sorted, each once
+	Tree          string                 `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	Columns       []string               `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"` // names or patterns, sorted, each once; /PATH is another object of the file, and /PATH/NAME a column of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,7 +1445,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\xf4\x04\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\x8e\x05\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1461,7 +1469,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\aentries\x18\x14 \x01(\tR\aentries\x12(\n" +
 	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12#\n" +
 	"\rdiscard_files\x18\x1e \x01(\bR\fdiscardFiles\x12\x17\n" +
-	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x12\x1f\n" +
+	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x12\x18\n" +
+	"\acolumns\x18P \x03(\tR\acolumns\x12\x1f\n" +
 	"\vwhole_reads\x18< \x01(\bR\n" +
 	"wholeReads\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +

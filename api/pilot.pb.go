@@ -353,7 +353,7 @@ func (x Held_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Held_Phase.Descriptor instead.
 func (Held_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{2, 0}
+	return file_api_pilot_proto_rawDescGZIP(), []int{3, 0}
 }
 
 type Machine struct {
@@ -474,6 +474,7 @@ type SyncRequest struct {
 	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
 	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
 	Trouble        Trouble                `protobuf:"varint,40,opt,name=trouble,proto3,enum=tess.v1.Trouble" json:"trouble,omitempty"`          // while it lasts, the pilot should get no work
+	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -599,6 +600,66 @@ func (x *SyncRequest) GetTrouble() Trouble {
 	return Trouble_TROUBLE_UNSPECIFIED
 }
 
+func (x *SyncRequest) GetLessons() []*Lesson {
+	if x != nil {
+		return x.Lessons
+	}
+	return nil
+}
+
+// Lesson is what an attempt's program has been seen to read, if that is more than Binding.staged_columns.
+type Lesson struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Columns       *Selection             `protobuf:"bytes,2,opt,name=columns,proto3" json:"columns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lesson) Reset() {
+	*x = Lesson{}
+	mi := &file_api_pilot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lesson) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lesson) ProtoMessage() {}
+
+func (x *Lesson) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lesson.ProtoReflect.Descriptor instead.
+func (*Lesson) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Lesson) GetId() *AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Lesson) GetColumns() *Selection {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -615,7 +676,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_api_pilot_proto_msgTypes[2]
+	mi := &file_api_pilot_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +688,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[2]
+	mi := &file_api_pilot_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +701,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+	return file_api_pilot_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Held) GetId() *AttemptID {
@@ -723,7 +784,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_pilot_proto_msgTypes[3]
+	mi := &file_api_pilot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +796,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[3]
+	mi := &file_api_pilot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +809,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{3}
+	return file_api_pilot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Usage) GetWallS() float64 {
@@ -882,7 +943,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +955,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +968,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{4}
+	return file_api_pilot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Report) GetId() *AttemptID {
@@ -1000,7 +1061,7 @@ type Skipped struct {
 
 func (x *Skipped) Reset() {
 	*x = Skipped{}
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1073,7 @@ func (x *Skipped) String() string {
 func (*Skipped) ProtoMessage() {}
 
 func (x *Skipped) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1086,7 @@ func (x *Skipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skipped.ProtoReflect.Descriptor instead.
 func (*Skipped) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+	return file_api_pilot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Skipped) GetStep() uint32 {
@@ -1075,7 +1136,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1148,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1161,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+	return file_api_pilot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Part) GetPiece() uint32 {
@@ -1192,7 +1253,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1265,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1278,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+	return file_api_pilot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Piece) GetEndStep() uint32 {
@@ -1299,7 +1360,7 @@ type Nodes struct {
 
 func (x *Nodes) Reset() {
 	*x = Nodes{}
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1372,7 @@ func (x *Nodes) String() string {
 func (*Nodes) ProtoMessage() {}
 
 func (x *Nodes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1385,7 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
 func (*Nodes) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Nodes) GetNodes() []*Node {
@@ -1345,7 +1406,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1418,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1431,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Trim) GetId() *AttemptID {
@@ -1408,7 +1469,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1481,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1494,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncResponse) GetSeq() uint64 {
@@ -1536,20 +1597,21 @@ type Binding struct {
 	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
 	Software             *Shown                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`
-	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                    // unset if it runs the whole job
-	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                   // how many the job, or this piece, has used
-	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
-	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                            // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
-	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`    // it has been moved off a pilot that reached no store, so it starts only once one answers
-	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"` // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
-	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                      // set if it is bound beside another attempt of the same steps
+	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                      // unset if it runs the whole job
+	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                     // how many the job, or this piece, has used
+	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                  // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
+	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                              // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
+	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`      // it has been moved off a pilot that reached no store, so it starts only once one answers
+	StagedColumns        *Selection             `protobuf:"bytes,80,opt,name=staged_columns,json=stagedColumns,proto3" json:"staged_columns,omitempty"` // if set, a Lesson is wanted. It may be empty.
+	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`   // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
+	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                        // set if it is bound beside another attempt of the same steps
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1623,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1636,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -1710,6 +1772,13 @@ func (x *Binding) GetAwaitStores() bool {
 	return false
 }
 
+func (x *Binding) GetStagedColumns() *Selection {
+	if x != nil {
+		return x.StagedColumns
+	}
+	return nil
+}
+
 func (x *Binding) GetYieldAfterS() float64 {
 	if x != nil {
 		return x.YieldAfterS
@@ -1734,7 +1803,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1815,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1828,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -1780,7 +1849,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +1861,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +1874,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -1832,7 +1901,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1913,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1926,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -1887,7 +1956,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1968,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1981,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -1959,7 +2028,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2040,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2053,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2047,7 +2116,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2128,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2141,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2107,7 +2176,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2188,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2201,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2159,7 +2228,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2240,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2253,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2209,7 +2278,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2290,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2303,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 type PullRequest struct {
@@ -2248,7 +2317,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2329,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2273,7 +2342,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2307,7 +2376,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2388,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2401,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2359,7 +2428,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2440,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2453,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2414,7 +2483,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2495,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2508,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2475,7 +2544,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2556,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2569,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2547,7 +2616,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\xd8\x03\n" +
+	"unisolated\"\x83\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -2562,8 +2631,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
 	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
-	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atroubleB\x0e\n" +
-	"\f_time_left_s\"\xec\x02\n" +
+	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atrouble\x12)\n" +
+	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessonsB\x0e\n" +
+	"\f_time_left_s\"Z\n" +
+	"\x06Lesson\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12,\n" +
+	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\xec\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -2666,7 +2739,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xd2\x06\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8d\a\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2687,7 +2760,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x120\n" +
 	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12!\n" +
-	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x12\"\n" +
+	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x129\n" +
+	"\x0estaged_columns\x18P \x01(\v2\x12.tess.v1.SelectionR\rstagedColumns\x12\"\n" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
@@ -2815,7 +2889,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -2824,109 +2898,115 @@ var file_api_pilot_proto_goTypes = []any{
 	(Held_Phase)(0),      // 4: tess.v1.Held.Phase
 	(*Machine)(nil),      // 5: tess.v1.Machine
 	(*SyncRequest)(nil),  // 6: tess.v1.SyncRequest
-	(*Held)(nil),         // 7: tess.v1.Held
-	(*Usage)(nil),        // 8: tess.v1.Usage
-	(*Report)(nil),       // 9: tess.v1.Report
-	(*Skipped)(nil),      // 10: tess.v1.Skipped
-	(*Part)(nil),         // 11: tess.v1.Part
-	(*Piece)(nil),        // 12: tess.v1.Piece
-	(*Nodes)(nil),        // 13: tess.v1.Nodes
-	(*Trim)(nil),         // 14: tess.v1.Trim
-	(*SyncResponse)(nil), // 15: tess.v1.SyncResponse
-	(*Binding)(nil),      // 16: tess.v1.Binding
-	(*Race)(nil),         // 17: tess.v1.Race
-	(*Confirmed)(nil),    // 18: tess.v1.Confirmed
-	(*StepRange)(nil),    // 19: tess.v1.StepRange
-	(*Shown)(nil),        // 20: tess.v1.Shown
-	(*Resume)(nil),       // 21: tess.v1.Resume
-	(*PushRequest)(nil),  // 22: tess.v1.PushRequest
-	(*Hangup)(nil),       // 23: tess.v1.Hangup
-	(*Ask)(nil),          // 24: tess.v1.Ask
-	(*PushResponse)(nil), // 25: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 26: tess.v1.PullRequest
-	(*PullResponse)(nil), // 27: tess.v1.PullResponse
-	(*Answer)(nil),       // 28: tess.v1.Answer
-	(*LineCall)(nil),     // 29: tess.v1.LineCall
-	(*LineReply)(nil),    // 30: tess.v1.LineReply
-	nil,                  // 31: tess.v1.Piece.CachesEntry
-	nil,                  // 32: tess.v1.Binding.LabelsEntry
-	nil,                  // 33: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 34: tess.v1.Resources
-	(*Peeked)(nil),       // 35: tess.v1.Peeked
-	(*AttemptID)(nil),    // 36: tess.v1.AttemptID
-	(*Stored)(nil),       // 37: tess.v1.Stored
-	(*Node)(nil),         // 38: tess.v1.Node
-	(*Directory)(nil),    // 39: tess.v1.Directory
-	(*Peek)(nil),         // 40: tess.v1.Peek
-	(*Program)(nil),      // 41: tess.v1.Program
-	(*Needs)(nil),        // 42: tess.v1.Needs
-	(*Input)(nil),        // 43: tess.v1.Input
-	(*Claims)(nil),       // 44: tess.v1.Claims
+	(*Lesson)(nil),       // 7: tess.v1.Lesson
+	(*Held)(nil),         // 8: tess.v1.Held
+	(*Usage)(nil),        // 9: tess.v1.Usage
+	(*Report)(nil),       // 10: tess.v1.Report
+	(*Skipped)(nil),      // 11: tess.v1.Skipped
+	(*Part)(nil),         // 12: tess.v1.Part
+	(*Piece)(nil),        // 13: tess.v1.Piece
+	(*Nodes)(nil),        // 14: tess.v1.Nodes
+	(*Trim)(nil),         // 15: tess.v1.Trim
+	(*SyncResponse)(nil), // 16: tess.v1.SyncResponse
+	(*Binding)(nil),      // 17: tess.v1.Binding
+	(*Race)(nil),         // 18: tess.v1.Race
+	(*Confirmed)(nil),    // 19: tess.v1.Confirmed
+	(*StepRange)(nil),    // 20: tess.v1.StepRange
+	(*Shown)(nil),        // 21: tess.v1.Shown
+	(*Resume)(nil),       // 22: tess.v1.Resume
+	(*PushRequest)(nil),  // 23: tess.v1.PushRequest
+	(*Hangup)(nil),       // 24: tess.v1.Hangup
+	(*Ask)(nil),          // 25: tess.v1.Ask
+	(*PushResponse)(nil), // 26: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 27: tess.v1.PullRequest
+	(*PullResponse)(nil), // 28: tess.v1.PullResponse
+	(*Answer)(nil),       // 29: tess.v1.Answer
+	(*LineCall)(nil),     // 30: tess.v1.LineCall
+	(*LineReply)(nil),    // 31: tess.v1.LineReply
+	nil,                  // 32: tess.v1.Piece.CachesEntry
+	nil,                  // 33: tess.v1.Binding.LabelsEntry
+	nil,                  // 34: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 35: tess.v1.Resources
+	(*Peeked)(nil),       // 36: tess.v1.Peeked
+	(*AttemptID)(nil),    // 37: tess.v1.AttemptID
+	(*Selection)(nil),    // 38: tess.v1.Selection
+	(*Stored)(nil),       // 39: tess.v1.Stored
+	(*Node)(nil),         // 40: tess.v1.Node
+	(*Directory)(nil),    // 41: tess.v1.Directory
+	(*Peek)(nil),         // 42: tess.v1.Peek
+	(*Program)(nil),      // 43: tess.v1.Program
+	(*Needs)(nil),        // 44: tess.v1.Needs
+	(*Input)(nil),        // 45: tess.v1.Input
+	(*Claims)(nil),       // 46: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	34, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	35, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
-	7,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	9,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	35, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	8,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
+	10, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	36, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
-	36, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	4,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	8,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	36, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	1,  // 10: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	2,  // 11: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	37, // 12: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	8,  // 13: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	3,  // 14: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	11, // 15: tess.v1.Report.part:type_name -> tess.v1.Part
-	10, // 16: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	31, // 17: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	11, // 18: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	38, // 19: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	36, // 20: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	16, // 21: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	36, // 22: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	36, // 23: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	36, // 24: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	39, // 25: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	36, // 26: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	40, // 27: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	14, // 28: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	36, // 29: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	41, // 30: tess.v1.Binding.program:type_name -> tess.v1.Program
-	42, // 31: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	43, // 32: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	43, // 33: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	21, // 34: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	32, // 35: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	43, // 36: tess.v1.Binding.image:type_name -> tess.v1.Input
-	20, // 37: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	12, // 38: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	18, // 39: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	17, // 40: tess.v1.Binding.race:type_name -> tess.v1.Race
-	19, // 41: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	43, // 42: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	33, // 43: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	38, // 44: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	24, // 45: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	23, // 46: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	44, // 47: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 48: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	28, // 49: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	15, // 50: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 51: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	15, // 52: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	13, // 53: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	22, // 54: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	26, // 55: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	25, // 56: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	27, // 57: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	56, // [56:58] is the sub-list for method output_type
-	54, // [54:56] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	7,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
+	37, // 7: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	38, // 8: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	37, // 9: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	4,  // 10: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	9,  // 11: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	37, // 12: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	1,  // 13: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	2,  // 14: tess.v1.Report.cause:type_name -> tess.v1.Cause
+	39, // 15: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	9,  // 16: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	3,  // 17: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	12, // 18: tess.v1.Report.part:type_name -> tess.v1.Part
+	11, // 19: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	32, // 20: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	12, // 21: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	40, // 22: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	37, // 23: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	17, // 24: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	37, // 25: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	37, // 26: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	37, // 27: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	41, // 28: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	37, // 29: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	42, // 30: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	15, // 31: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	37, // 32: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	43, // 33: tess.v1.Binding.program:type_name -> tess.v1.Program
+	44, // 34: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	45, // 35: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	45, // 36: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	22, // 37: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	33, // 38: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	45, // 39: tess.v1.Binding.image:type_name -> tess.v1.Input
+	21, // 40: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	13, // 41: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	19, // 42: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	38, // 43: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	18, // 44: tess.v1.Binding.race:type_name -> tess.v1.Race
+	20, // 45: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	45, // 46: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	34, // 47: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	40, // 48: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	25, // 49: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	24, // 50: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	46, // 51: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 52: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	29, // 53: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	16, // 54: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 55: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	16, // 56: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	14, // 57: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	23, // 58: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	27, // 59: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	26, // 60: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	28, // 61: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	60, // [60:62] is the sub-list for method output_type
+	58, // [58:60] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2944,7 +3024,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

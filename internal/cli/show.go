@@ -96,6 +96,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.row("Each", sweep.GetName()+"="+strings.Join(sweep.GetValues(), ","))
 	}
 	out.pair("Entries", describeEntries(program))
+	out.pair("Columns", strings.Join(program.GetColumns(), ","))
 	if program.GetStayUp() {
 		out.row("Stays up", "from step to step")
 	}

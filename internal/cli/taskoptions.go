@@ -55,6 +55,7 @@ type taskOptions struct {
 	Text         list           `yaml:"text"`
 	Stream       streamForm     `yaml:"stream"`
 	WholeReads   bool           `yaml:"whole-reads"`
+	Columns      list           `yaml:"columns"`
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
 	PerStep      uint64         `yaml:"entries-per-step"`
@@ -126,6 +127,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
 	f.VarPF(&o.Stream, "stream", "", "fetch only what is read, of inputs in this `FORM`: file for paths, root for root:// URLs, or http").NoOptDefVal = "http"
 	f.BoolVar(&o.WholeReads, "whole-reads", false, "with --stream=http, fail a job that leaves any response before its end, as after a timeout of its own")
+	f.Var(&o.Columns, "columns", "stage only these `NAMES` or patterns of the --entries tree, or of Events, as in nMuon,Muon_*; a hint, which implies --stream=file without --stream (default: learned, with --stream)")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
@@ -198,6 +200,13 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		},
 	}
 	spec.Program.SetStreaming(api.StreamAs(o.Stream))
+	for _, names := range o.Columns {
+		for name := range strings.FieldsFuncSeq(names, func(r rune) bool { return r == ',' || r == '\n' }) {
+			if name = strings.TrimSpace(name); name != "" {
+				spec.Program.Columns = append(spec.Program.Columns, name)
+			}
+		}
+	}
 	for _, name := range o.Text {
 		spec.Text = append(spec.Text, strings.Trim(name, "{}"))
 	}

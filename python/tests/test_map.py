@@ -1,6 +1,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -61,6 +62,7 @@ def test_own_classes_and_reduce():
 def test_only_the_columns_named_are_fetched(archive):
     task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
     assert task.result() == 100_000
+    assert re.search(r"Columns:? +x3\n", subprocess.check_output(["tess", "show", str(task.id)], text=True))
     attempts = json.loads(subprocess.check_output(["tess", "show", "--json", str(task.id)]))["jobs"][0]["attempts"]
     # The job is in as many pieces as slots came free. Each opens the file, and one has the entries.
     *others, most = sorted(attempt["usage"]["read_bytes"] for attempt in attempts)

@@ -19,6 +19,7 @@ type Task struct {
 	Stream bool
 	// StreamsFiles is set if Stream holds only on a pilot with api.FuseTag.
 	StreamsFiles bool
+	Columns      *api.Selection // that its user has named, or nil
 	// Checkpoints is set if its program saves its own state, and SaveEveryS if its user has said how often.
 	Checkpoints bool
 	SaveEveryS  float64

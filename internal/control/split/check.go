@@ -62,9 +62,12 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
+	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
 	if p := frozen.GetProgram(); p != nil {
 		p.SetStreaming(p.Streaming())
+	}
+	if p := frozen.GetProgram(); len(p.GetColumns()) > 0 && !p.Streams() { // a copy would read them all
+		p.SetStreaming(api.StreamAs_STREAM_AS_FILE)
 	}
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	need := func(tag string, needed bool) {

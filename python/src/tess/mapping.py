@@ -28,6 +28,7 @@ ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": 
 # A set of texts then has one order in all jobs, and pilots record the names that they miss.
 VARIABLES = {**ALLOCATOR, "PYTHONHASHSEED": "0", "TESS_LEDGER": "1"}
 MOST_FORKS = 256
+MOST_COLUMN_BYTES = 64 << 10
 
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _classes: dict[int, dict[str, type]] = {}
@@ -117,6 +118,15 @@ class MapTask(Task, Generic[T]):
         return results
 
 
+def _hint(names: list[str] | None) -> str | None:
+    """Return the value of --columns, or None if that cannot say them: the grid then learns them."""
+    if names is None:
+        return "*"
+    if all(isinstance(name, str) and name.isprintable() and "," not in name and name[:1] != "/" for name in names):
+        return text if len((text := ",".join(names)).encode()) < MOST_COLUMN_BYTES else None
+    return None
+
+
 def map(
     fn: Callable[[Any], T],
     dataset: str | Sequence[str] | None = None,
@@ -176,6 +186,7 @@ def map(
     given |= {**options, "dataset": dataset, "software": software}
     given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
+    given["columns"] = _hint(names)
     application, contents = parcel.write(work, sent, repeatable=bool(options.get("key")))
     if setup:  # only now, since a job runs it on what was sent
         setup()

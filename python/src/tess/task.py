@@ -145,6 +145,7 @@ class Options(Inputs, total=False):
     output: str | Sequence[str]
     stream: bool
     whole_reads: bool
+    columns: str | Sequence[str]
     slices: int
     entries: str
     stay_up: bool
