@@ -52,9 +52,9 @@ type (
 		List bool   // in place of that; see trees
 		Like []tree
 
-		Locate []selection // or in place of either
-		Learn  bool
-		Read   Ranges
+		Locate          []selection // or in place of either
+		Learn, Finished bool
+		Read            Ranges
 	}
 	reply struct {
 		Offset, Length int64
@@ -196,7 +196,7 @@ func init() { //nolint:gochecknoinits // see above
 		case q.Locate != nil:
 			r.Located, err = locate(file, q.Size, q.Locate)
 		case q.Learn:
-			r.Learned, err = learn(file, q.Size, q.Read)
+			r.Learned, err = learn(file, q.Size, q.Read, q.Finished)
 		default:
 			r.Entries, err = count(file, q.Size, q.Tree)
 		}

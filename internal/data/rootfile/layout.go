@@ -218,7 +218,7 @@ func (l *layout) locate(s selection) (ranges Ranges, _ error) {
 	}
 	tree, _ := l.resolve(s.Tree)
 	way := l.takeReads()
-	var asked, matched bool // of the tree
+	var asked, matched bool // for columns of the tree; any column
 	for _, name := range s.Columns {
 		key, own := tree, !strings.HasPrefix(name, "/")
 		if asked = asked || own; !own {
@@ -240,7 +240,7 @@ func (l *layout) locate(s selection) (ranges Ranges, _ error) {
 		}
 		name, only := strings.CutSuffix(name, alone)
 		for _, c := range o.matching(name) {
-			matched = matched || own
+			matched = true
 			if take(c); !only {
 				take(c.below(nil)...)
 			}

@@ -35,7 +35,7 @@ func TestWhatIsLocatedIsLearntAgain(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			got, err := rd.Learn(t.Context(), fileOf(data), ranges)
+			got, err := rd.Learn(t.Context(), fileOf(data), ranges, true)
 			if err != nil || got.GetTree() != c.tree || !slices.Equal(got.GetColumns(), strings.Fields(c.want)) {
 				t.Errorf("%s: %v is learnt as %v, %v", compression, c, got, err)
 			}
@@ -63,7 +63,7 @@ func TestADamagedFileGivesRangesWithinItOrNone(t *testing.T) {
 			copy(data[4+random.IntN(len(data)-4):], []string{"\x7f\xff\xff\xff", "\xff", "\x00\x00"}[random.IntN(3)])
 		}
 		ranges, err := locateIn(t, &rd, data, tree, "*")
-		_, learnErr := rd.Learn(t.Context(), fileOf(data), Ranges{{0, int64(len(data))}})
+		_, learnErr := rd.Learn(t.Context(), fileOf(data), Ranges{{0, int64(len(data))}}, true)
 		for _, err := range []error{err, learnErr} {
 			if _, bad := errors.AsType[BadFileError](err); bad {
 				refused++

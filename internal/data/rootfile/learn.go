@@ -12,15 +12,15 @@ import (
 	"example.org/tess/api"
 )
 
-// Learn names what a program wanted of a file, from the bytes that it read. The selection has no columns if it read no object.
-// Its errors are those of Count.
-func (rd *Reader) Learn(ctx context.Context, f File, read Ranges) (*api.Selection, error) {
-	r, err := rd.askBriefly(ctx, question{Size: f.Size, Learn: true, Read: read}, f.Fetch)
+// Learn names what a program wanted of a file, from the bytes that it read. The selection has no columns if those do not tell,
+// or not yet, unless the program has finished. Its errors are those of Count.
+func (rd *Reader) Learn(ctx context.Context, f File, read Ranges, finished bool) (*api.Selection, error) {
+	r, err := rd.askBriefly(ctx, question{Size: f.Size, Learn: true, Finished: finished, Read: read}, f.Fetch)
 	return api.NewSelection(r.Learned.Tree, r.Learned.Columns), err
 }
 
 // learn opens nothing that the program did not, so all that it reads has been fetched.
-func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
+func learn(r io.ReaderAt, size int64, read Ranges, finished bool) (s selection, err error) {
 	defer recoverAs(&err)
 	l, err := openLayout(r, size)
 	if err != nil {
@@ -38,21 +38,24 @@ func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
 	wasRead := func(chunk Range) bool { // uproot leaves a page's checksum
 		return read.Cover(Range{chunk.Offset, max(chunk.End-pageChecksum, chunk.Offset+1)})
 	}
-	names, most := map[string][]string{}, int64(0)
+	names, most, sure := map[string][]string{}, int64(0), false
 	eachObject(l.file, "", opened, func(path string, key *riofs.Key) {
 		o, failure := l.object(key)
 		if failure != nil {
 			err = failure
 			return
 		}
-		wanted, bytes := o.wanted(wasRead)
+		wanted, bytes, onlyFirst := o.wanted(wasRead)
 		if names[path] = o.names(o.top, wanted); mostly(wasRead, o.firstChunks(wanted)) {
 			names[path] = append(names[path], firstChunks)
 		}
 		if bytes > most {
-			s.Tree, most = path, bytes
+			s.Tree, most, sure = path, bytes, !onlyFirst || finished && !mostly(wasRead, o.firstChunks(nil))
 		}
 	})
+	if !sure && (most > 0 || !finished) {
+		return selection{}, err
+	}
 	for path, columns := range names {
 		if path == s.Tree {
 			s.Columns = append(s.Columns, columns...)
@@ -69,8 +72,8 @@ func learn(r io.ReaderAt, size int64, read Ranges) (s selection, err error) {
 
 // wanted returns the columns that a program asked for, and their size. Readers take more than that: the first chunks, and
 // what lies between two chunks that are near each other. So first chunks count only if no other was read, and a column
-// counts if half was read of what it has in the stretch of the file that was.
-func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, bytes int64) {
+// counts if half was read of what it has in the stretch of the file that was. onlyFirst says that there are others, all unread.
+func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, bytes int64, onlyFirst bool) {
 	later := func(c *column) Ranges { // equal pages are stored once
 		return slices.DeleteFunc(slices.Clone(c.chunks), func(chunk Range) bool { return chunk == c.chunks[0] })
 	}
@@ -85,6 +88,7 @@ func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, byte
 	wanted = map[*column]bool{}
 	for _, c := range o.columns {
 		judged := slices.DeleteFunc(later(c), func(chunk Range) bool { return !Ranges{stretch}.Cover(chunk) })
+		onlyFirst = onlyFirst || stretch.End == 0 && len(later(c)) > 0
 		if stretch.End == 0 || len(later(c)) == 0 {
 			judged = c.chunks[:min(len(c.chunks), 1)]
 		}
@@ -92,7 +96,7 @@ func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, byte
 			wanted[c], bytes = true, bytes+c.chunks.Bytes()
 		}
 	}
-	return wanted, bytes
+	return wanted, bytes, onlyFirst
 }
 
 // mostly reports whether there are chunks, and at least half of their bytes were read.

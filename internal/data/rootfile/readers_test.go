@@ -96,7 +96,7 @@ func TestRealReadersReadWhatIsLocatedAndTeachIt(t *testing.T) {
 	var rd Reader
 	for _, r := range realReadings(t) {
 		name, file := fmt.Sprint(filepath.Base(r.File), " ", r.Tree, r.Columns, " ", r.Reader), fileOf(read(t, r.File))
-		learned, err := rd.Learn(t.Context(), file, r.read)
+		learned, err := rd.Learn(t.Context(), file, r.read, true)
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 			continue

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
 	"example.org/tess/internal/site/job/inputs"
+	"example.org/tess/internal/site/job/learn"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/meter"
 	"example.org/tess/internal/site/job/outputs"
@@ -37,6 +38,8 @@ type Options struct {
 	Admit func()
 	// Ended, if set, is called when there is a result and no more programs will run, a moment before Run returns.
 	Ended func()
+	// Teach, if set, is told what columns the program reads, if the binding asks.
+	Teach func(*api.Selection)
 	// Stdout and Stderr, if set, get the program's output as it comes.
 	Stdout, Stderr io.Writer
 }
@@ -58,6 +61,7 @@ type Attempt struct {
 	setup    *setup
 	box      *workdir.Box
 	inputs   inputs.Inputs
+	watcher  *learn.Watcher
 	promised int64         // of the disk, for what it writes
 	shown    []local.Stamp // of the parts that a merge is given
 	saver    *saves.Saver
@@ -203,9 +207,11 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 			a.vacate()
 		}
 	}()
+	a.watcher = learn.Watch(ctx, learn.Config{Binding: a.b, Reader: &a.runner.counter, Source: a.runner.cfg.Source, Teach: a.opts.Teach})
 	if err = a.prepare(ctx); err == nil {
 		err = a.runSteps(ctx)
 	}
+	a.watcher.End(ctx, err == nil)
 	if err == nil && a.leavesPart() {
 		return nil, nil // its last save goes on, since the part may never arrive
 	}
@@ -247,7 +253,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 		return nil // it runs no program
 	}
 	if a.inputs, err = inputs.Open(ctx, inputs.Config{
-		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor,
+		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor, Touched: a.watcher.Touched,
 		Streams: &a.runner.streams, Store: a.runner.store, Private: a.runner.cfg.Sandboxes.Isolation() != nil, Mounted: a.setup.tenant.Fuse,
 	}); err != nil {
 		return err
