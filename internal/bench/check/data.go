@@ -20,7 +20,7 @@ func (n *Night) checkContent() {
 	for name, f := range n.files {
 		contents[name] = sync.OnceValue(func() []byte { return f.Content(0, f.Size) })
 		sums[name] = sync.OnceValue(func() string {
-			sum := sha256.Sum256(contents[name]())
+			sum := sha256.Sum256(n.archive.Stored(f))
 			return hex.EncodeToString(sum[:])
 		})
 	}

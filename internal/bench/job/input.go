@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -32,12 +33,30 @@ func (p *program) readData(to io.Writer, at, n int64) error {
 		if isURL(p.inputs[input]) {
 			read = p.readURL
 		}
-		if err := read(to, p.inputs[input], wanted[:count]); err != nil {
+		var err error
+		if opening := p.takeOpening(input); len(opening) > 0 {
+			err = read(io.Discard, p.inputs[input], opening)
+		}
+		if err == nil {
+			err = read(to, p.inputs[input], wanted[:count])
+		}
+		if err != nil {
 			return fmt.Errorf("read input %d: %w", input, err)
 		}
 		wanted = wanted[count:]
 	}
 	return nil
+}
+
+// takeOpening returns that of an input, the first time.
+func (p *program) takeOpening(input int) (opening []Span) {
+	p.Openings = slices.DeleteFunc(p.Openings, func(s Span) bool {
+		if s.Input == input {
+			opening = append(opening, s)
+		}
+		return s.Input == input
+	})
+	return opening
 }
 
 // mostRanges keeps a request's header short.

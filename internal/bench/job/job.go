@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -68,6 +69,7 @@ type Brief struct {
 	CheckpointBytes int // 0 if it cannot save
 	Inputs          int
 	Spans           []Span // its data, end to end
+	Openings        []Span // read before any other of the same input, and not used
 }
 
 // A Span is some bytes of one input.
@@ -78,20 +80,21 @@ type Span struct {
 
 // String is the brief as it is sent.
 func (b Brief) String() string {
-	s := fmt.Append(nil, int64(b.Compute), cmp.Or(b.Pace, 1), int64(b.CrashAt), b.Fails, b.OutputBytes, b.CheckpointBytes, b.Inputs, len(b.Spans))
-	for _, span := range b.Spans {
+	s := fmt.Append(nil, int64(b.Compute), cmp.Or(b.Pace, 1), int64(b.CrashAt), b.Fails, b.OutputBytes, b.CheckpointBytes, b.Inputs, len(b.Spans), len(b.Openings))
+	for _, span := range slices.Concat(b.Spans, b.Openings) {
 		s = fmt.Appendf(s, " %d %d %d", span.Input, span.Offset, span.Length)
 	}
 	return string(s)
 }
 
 func readBrief(r *bufio.Reader) (b Brief, err error) {
-	var n int
-	_, err = fmt.Fscan(r, &b.Compute, &b.Pace, &b.CrashAt, &b.Fails, &b.OutputBytes, &b.CheckpointBytes, &b.Inputs, &n)
-	b.Spans = make([]Span, n)
-	for i := 0; i < n && err == nil; i++ {
-		_, err = fmt.Fscan(r, &b.Spans[i].Input, &b.Spans[i].Offset, &b.Spans[i].Length)
+	var n, openings int
+	_, err = fmt.Fscan(r, &b.Compute, &b.Pace, &b.CrashAt, &b.Fails, &b.OutputBytes, &b.CheckpointBytes, &b.Inputs, &n, &openings)
+	spans := make([]Span, n+openings)
+	for i := 0; i < len(spans) && err == nil; i++ {
+		_, err = fmt.Fscan(r, &spans[i].Input, &spans[i].Offset, &spans[i].Length)
 	}
+	b.Spans, b.Openings = spans[:n], spans[n:]
 	return b, err
 }
 

@@ -54,11 +54,11 @@ func (n *night) xrootd(ctx context.Context, host shaper.Host, port int, config s
 
 // startStorage starts the origins, a store for results, and a cache in each region as large as all of tess's there.
 func (n *night) startStorage(ctx context.Context) (err error) {
-	s, used := n.scenario, n.scenario.FilesRead()
+	s, archive, used := n.scenario, n.scenario.Archive(), n.scenario.FilesRead()
 	if err := flow.Parallel(ctx, len(s.Files), runtime.GOMAXPROCS(0), func(_ context.Context, i int) error {
 		f := &s.Files[i]
 		if path := n.path(f.Origin, "files", f.Path()); used[f.Name] {
-			return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, f.Content(0, f.Size), 0o644))
+			return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, archive.Stored(f), 0o644))
 		}
 		return nil
 	}); err != nil {
@@ -120,7 +120,7 @@ func (n *night) warm(ctx context.Context) error {
 	return flow.Parallel(ctx, len(n.scenario.Warm), 4*len(n.scenario.Regions), func(ctx context.Context, i int) error {
 		w := n.scenario.Warm[i]
 		f := archive.File(w.File)
-		if err := n.fetch(ctx, n.broker.region(w.Region), read{f, scenario.Range{Length: f.Size}}); err != nil {
+		if err := n.fetch(ctx, n.broker.region(w.Region), read{f, scenario.Range{Length: archive.StoredSize(f)}}); err != nil {
 			return err
 		}
 		return await(ctx, f.Name+" to be kept in "+w.Region, func() bool {

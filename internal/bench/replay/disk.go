@@ -19,7 +19,7 @@ import (
 
 // writeArchives makes the files of this machine's origins. One that nothing reads is left as a hole.
 func (m *machine) writeArchives(ctx context.Context) error {
-	read := m.scenario.FilesRead()
+	archive, read := m.scenario.Archive(), m.scenario.FilesRead()
 	for _, o := range m.scenario.Origins {
 		if err := os.MkdirAll(m.work.archive(o.Name), 0o755); err != nil {
 			return err
@@ -35,7 +35,7 @@ func (m *machine) writeArchives(ctx context.Context) error {
 					continue
 				}
 				path := filepath.Join(m.work.archive(origin), f.Path())
-				if err := errors.Join(ctx.Err(), writeArchived(&f, path, first, read[f.Name])); err != nil {
+				if err := errors.Join(ctx.Err(), writeArchived(archive, &f, path, first, read[f.Name])); err != nil {
 					return err
 				}
 				first = path
@@ -47,19 +47,19 @@ func (m *machine) writeArchives(ctx context.Context) error {
 }
 
 // writeArchived makes a file, or a link to its copy if there is one.
-func writeArchived(f *scenario.File, path, copy string, read bool) error {
+func writeArchived(archive *scenario.Archive, f *scenario.File, path, copy string, read bool) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
 	switch info, err := os.Stat(path); {
-	case err == nil && info.Size() == f.Size: // from before a restart
+	case err == nil && info.Size() == archive.StoredSize(f): // from before a restart
 		return nil
 	case copy != "":
 		return os.Link(copy, path)
 	case read:
-		return os.WriteFile(path, f.Content(0, f.Size), 0o644)
+		return os.WriteFile(path, archive.Stored(f), 0o644)
 	}
-	return errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, f.Size))
+	return errors.Join(os.WriteFile(path, nil, 0o644), os.Truncate(path, archive.StoredSize(f)))
 }
 
 // discard empties a node's folder at once, and frees the space in the background.

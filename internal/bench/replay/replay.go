@@ -48,6 +48,8 @@ type Options struct {
 	MaxQueued uint64
 	// ExitOnSave, if not 0, has one task in so many exit 85 at each save instead of saving on a signal.
 	ExitOnSave int
+	// LearnColumns leaves it to the grid to learn which columns tasks read.
+	LearnColumns bool
 }
 
 func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
@@ -164,6 +166,7 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 		return nil, err
 	}
 	u.ExitOnSave(o.ExitOnSave)
+	u.HideColumns = o.LearnColumns
 	if err := u.Register(setUp); err != nil {
 		return nil, err
 	}

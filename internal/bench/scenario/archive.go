@@ -9,6 +9,8 @@ type Archive struct {
 	layouts map[string]*geometry
 	sets    map[string][]string
 
+	descriptions sync.Map // by file
+
 	mu         sync.Mutex
 	selections map[[2]string]*Selection // by set and layout
 }
@@ -41,6 +43,9 @@ func (a *Archive) File(name string) *File {
 	}
 	return nil
 }
+
+// Columns returns the names of those that the job reads, if it reads by column.
+func (a *Archive) Columns(j *Job) []string { return a.sets[j.Columns] }
 
 // Selection returns the columns of f that the job reads, or nil if it reads a span.
 func (a *Archive) Selection(j *Job, f *File) *Selection {

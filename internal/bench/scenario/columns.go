@@ -30,6 +30,7 @@ const mostClusterBytes = 1 << 30
 // A geometry is a layout, ready for use.
 type geometry struct {
 	starts  []int64 // of each column, and last the cluster's bytes
+	names   []string
 	numbers map[string]int
 	known   map[string]*Selection // by their bits
 }
@@ -37,7 +38,7 @@ type geometry struct {
 func measure(l Layout) *geometry {
 	g := &geometry{starts: []int64{0}, numbers: map[string]int{}, known: map[string]*Selection{}}
 	for i, c := range l.Columns {
-		g.starts, g.numbers[c.Name] = append(g.starts, g.starts[i]+c.Bytes), i
+		g.starts, g.names, g.numbers[c.Name] = append(g.starts, g.starts[i]+c.Bytes), append(g.names, c.Name), i
 	}
 	return g
 }

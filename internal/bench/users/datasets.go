@@ -31,9 +31,9 @@ func (u *Users) Register(ctx context.Context) error {
 	entries := make([]*api.File, len(s.Files))
 	if err := flow.Parallel(ctx, len(s.Files), parallel, func(_ context.Context, i int) error {
 		f := &s.Files[i]
-		entries[i] = &api.File{Path: f.Path(), Size: f.Size, Origins: s.Holders(f.Origin)}
+		entries[i] = &api.File{Path: f.Path(), Size: u.archive.StoredSize(f), Origins: s.Holders(f.Origin)}
 		if len(entries[i].Origins) > 1 && read[f.Name] { // whoever mirrors an archive keeps its checksums
-			entries[i].Adler32 = new(adler32.Checksum(f.Content(0, f.Size)))
+			entries[i].Adler32 = new(adler32.Checksum(u.archive.Stored(f)))
 		}
 		return nil
 	}); err != nil {

@@ -35,7 +35,7 @@ func Read(ctx context.Context, c *client.Client, log *history.Writer, region str
 				caches = cacheclient.New(c.Dialer(), region, func() *api.Directory { return opened.Directory })
 			})
 			sum, read := sha256.New(), &history.Read{Region: region, File: f.Name}
-			if err = caches.Copy(ctx, sum, opened.Input, 0, f.Size); err != nil {
+			if err = caches.Copy(ctx, sum, opened.Input, 0, opened.GetInput().GetFile().GetSize()); err != nil {
 				err = fmt.Errorf("read %s in %s: %w", f.Name, region, err)
 				read.Error = err.Error()
 			} else {

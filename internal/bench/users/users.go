@@ -50,11 +50,13 @@ type batch struct {
 
 // Users are all of a scenario's users.
 type Users struct {
+	HideColumns bool // tasks do not name theirs
+
 	scenario        *scenario.Scenario
 	admin           *client.Client
 	log             *history.Writer
 	program, socket string
-	files           map[string]int
+	archive         *scenario.Archive
 	batches         []*batch
 	datasets        map[scenario.Label]*dataset
 
@@ -73,17 +75,18 @@ func plainName(label scenario.Label) string {
 
 // New gets each user a token. program and socket are those of the job program.
 func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *history.Writer, program, socket string) (*Users, error) {
-	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), program: program, socket: socket, datasets: map[scenario.Label]*dataset{}}
+	u := &Users{scenario: s, admin: admin, log: log, archive: s.Archive(), program: program, socket: socket, datasets: map[scenario.Label]*dataset{}}
 	byUser := map[scenario.Label][]*batch{}
 	for _, t := range s.Tasks() {
 		type way struct {
 			at                  float64
 			saves, streams, gpu bool
+			columns             string
 		}
 		ways := map[way]*batch{}
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
-			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0}
+			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0, j.Columns}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
@@ -129,6 +132,9 @@ func (u *Users) spec(b *batch) *api.TaskSpec {
 	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Program: &api.Program{
 		Command: u.command(job.Command, "{inputs}"), Env: job.Environment(), Outputs: []string{job.ResultFile}, Stream: first.Streams(),
 	}}
+	if !u.HideColumns {
+		spec.Program.Columns = u.archive.Columns(first)
+	}
 	switch {
 	case first.Divisible():
 		spec.Program.Command, spec.Program.Merge = u.command(job.StepCommand, "{input}"), u.command(job.MergeCommand, "{output}", "{parts}")
@@ -153,7 +159,7 @@ func (u *Users) spec(b *batch) *api.TaskSpec {
 			js.Needs = needs(j)
 		}
 		for _, name := range j.Inputs {
-			js.Inputs = append(js.Inputs, u.scenario.Files[u.files[name]].Path())
+			js.Inputs = append(js.Inputs, u.archive.File(name).Path())
 		}
 		spec.Jobs = append(spec.Jobs, js)
 	}
@@ -230,7 +236,7 @@ func (u *Users) Run(ctx context.Context, zero time.Time) {
 		all.Go(func() {
 			for _, j := range b.jobs {
 				for _, name := range j.Inputs {
-					u.await(ctx, u.datasets[u.scenario.Files[u.files[name]].Dataset], zero)
+					u.await(ctx, u.datasets[u.archive.File(name).Dataset], zero)
 				}
 			}
 			if b.task == 0 && (flow.Sleep(ctx, time.Until(zero.Add(scenario.Seconds(b.jobs[0].SubmitS)))) != nil || u.submit(ctx, b) != nil) {

@@ -36,8 +36,9 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief, crash) {
 			beginS += earlier.ComputeS
 		}
 		step := steps[*run.Step]
-		ranges := w.archive.Ranges(j, w.archive.File(j.Inputs[step.Input]), step.Offset, step.Length)
-		brief = job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Inputs: 1, Spans: spans(0, ranges)}
+		f := w.archive.File(j.Inputs[step.Input])
+		brief = job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Inputs: 1}
+		w.addReads(&brief, j, 0, f, w.archive.Ranges(j, f, step.Offset, step.Length))
 	case job.HelloMerge:
 		run.Step, brief = new(j.StepCount()), job.Brief{OutputBytes: int(w.scenario.Output(j))}
 	default:

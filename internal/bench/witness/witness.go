@@ -95,9 +95,15 @@ func (w *Witness) brief(j *scenario.Job) job.Brief {
 		b.CheckpointBytes = max(1, int(w.scenario.CheckpointBytes))
 	}
 	for i, name := range j.Inputs {
-		b.Spans = append(b.Spans, spans(i, w.archive.Reads(j, w.archive.File(name)))...)
+		w.addReads(&b, j, i, w.archive.File(name), w.archive.Reads(j, w.archive.File(name)))
 	}
 	return b
+}
+
+// addReads has a job read some of the content of a file, which is one of its program's inputs.
+func (w *Witness) addReads(b *job.Brief, j *scenario.Job, input int, f *scenario.File, ranges []scenario.Range) {
+	b.Spans = append(b.Spans, spans(input, w.archive.Placed(f, ranges))...)
+	b.Openings = append(b.Openings, spans(input, w.archive.Opening(j, f))...)
 }
 
 func spans(input int, ranges []scenario.Range) (spans []job.Span) {
