@@ -74,6 +74,7 @@ func (w *world) startCache(c *cache) {
 	c.up, r.up, r.staging = true, append(r.up, c), nil
 	w.sched.AddCache(c.name, r.name)
 	w.sched.SetTraffic(c.name, c.traffic())
+	w.tellServing(c)
 	for _, old := range c.disk {
 		if r.copies[old.file] == nil {
 			r.add(old.file, c)

@@ -9,7 +9,7 @@ import (
 func (w *world) newScheduler() (err error) {
 	cfg := schedule.Config{
 		Policy: w.Policy, Weights: w.Weights, Lease: w.lease, Interval: w.CheckpointIntervalS, HalfLife: w.HalfLifeS(),
-		Links: map[string]float64{}, Egress: map[string]float64{},
+		Links: map[string]float64{}, Egress: map[string]float64{}, SiteLinks: map[string]float64{},
 	}
 	if w.AsReplayed {
 		cfg.Interval = 0
@@ -20,8 +20,18 @@ func (w *world) newScheduler() (err error) {
 	for _, o := range w.Origins {
 		cfg.Egress[o.Name] = o.EgressBytesPerS
 	}
-	w.sched, err = schedule.New(cfg, w)
-	return err
+	for _, s := range w.Sites {
+		cfg.SiteLinks[s.Name] = s.LinkBytesPerS
+	}
+	if w.sched, err = schedule.New(cfg, w); err != nil {
+		return err
+	}
+	for _, r := range w.regions {
+		if r.keeps() {
+			w.sched.SetKeeps(r.name, true)
+		}
+	}
+	return nil
 }
 
 // An account is the core-seconds of a user's ended attempts, fading, which outlasts a leader.
@@ -64,6 +74,7 @@ func (w *world) lead() {
 		for _, c := range r.up {
 			w.sched.AddCache(c.name, r.name)
 			w.sched.SetTraffic(c.name, c.traffic())
+			w.tellServing(c)
 			var all []*replica
 			c.each(func(held *replica) { all = append(all, held) })
 			for _, held := range all {
@@ -82,6 +93,17 @@ func (w *world) lead() {
 			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, w.spec(a.job), w.now-a.bound)
 			if a.movable {
 				w.sched.SetMovable(a.id, a.stalledS)
+			}
+		}
+	}
+}
+
+// tellServing reports the most that a cache can send, also while it is throttled.
+func (w *world) tellServing(c *cache) {
+	for _, r := range w.Regions {
+		for _, n := range r.CacheNodes {
+			if n.Name == c.name {
+				w.sched.SetServing(c.name, n.ServeBytesPerS)
 			}
 		}
 	}

@@ -123,7 +123,7 @@ func (w *world) storePart(a *attempt) {
 	steps := int(u.end - u.id.Piece)
 	w.at(w.sendPart(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
 		usage := w.usage(a)
-		usage.Part = int64(steps) * w.StepOutput(u.Job)
+		usage.Part, usage.PartLeft = int64(steps)*w.StepOutput(u.Job), a.pilot.region != u.home
 		w.sched.End(a.id, usage)
 		u.stepsDone += steps
 		if u.stepsDone == u.StepCount() {

@@ -161,7 +161,6 @@ func (w *world) sample() {
 
 func (w *world) commit(j *job, r *region) {
 	w.committed++
-	w.sched.Uploaded(r.name, w.Output(j.Job))
 	if w.last = w.now - w.ScoredFromS; j.SubmitS < w.ScoredFromS {
 		return
 	}

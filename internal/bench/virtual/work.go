@@ -98,7 +98,7 @@ func (w *world) loadWork() {
 		first := &w.Jobs[t.Jobs[0]]
 		spec := schedule.Task{
 			ID: uint64(i), User: string(t.User), Jobs: uint32(len(t.Jobs)), Needs: needs(first),
-			Submitted: t.SubmitS, Saving: schedule.Saving{ByStep: true},
+			Submitted: t.SubmitS, Delivered: first.Deliver, Saving: schedule.Saving{ByStep: true},
 		}
 		for _, at := range t.Jobs {
 			src := &w.Jobs[at]
@@ -378,6 +378,7 @@ func (w *world) finish(a *attempt) {
 		w.storePart(a)
 	case w.extended && j.Commits():
 		p.uploads = append(p.uploads, a)
+		w.sched.Storing(a.id, w.Output(j.Job))
 		w.upload(a)
 	case w.extended:
 		w.after(w.Latency, func() { w.report(a) })
@@ -394,6 +395,7 @@ func (w *world) report(a *attempt) {
 		return
 	}
 	usage, t := w.usage(a), &w.tasks[a.id.Task]
+	usage.Output = w.Output(a.job.Job)
 	w.sched.End(a.id, usage)
 	if a.job.whole() {
 		t.finished, t.ranS = t.finished+1, t.ranS+a.from+a.job.savedLag+usage.Computed

@@ -70,6 +70,7 @@ func (b *backlog) open(t *queue.Task) {
 		var err error
 		spec.Software, err = v.SoftwareBytes()
 		b.check(err)
+		spec.Delivered = v.Info.GetDelivery() != nil
 	}
 	b.sched.OpenTask(spec)
 	b.setColumns(t.ID, b.columns[t.ID])

@@ -135,13 +135,9 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	var finished *schedule.Usage
 	if queue.Finished(report.GetOutcome()) {
 		finished = new(usage(report.GetUsage()))
-		finished.Part = report.GetPart().GetSize()
+		finished.Output, finished.Part = report.GetStored().GetSize(), report.GetPart().GetSize()
+		finished.PartLeft = report.GetPart().GetRegion() != a.pilot.region
 	}
-	sent := report.GetStored().GetSize()
-	if part := report.GetPart(); part.GetRegion() != a.pilot.region {
-		sent = max(sent, part.GetSize())
-	}
-	r.sched.Uploaded(a.pilot.region, sent)
 	r.sched.End(a.id, finished)
 	r.log(op, func(bool) {
 		if r.attempts[a.id] == a { // the log was busy

@@ -139,6 +139,7 @@ func (cs *caches) tell(c *cache, req *api.TellRequest) bool {
 		first := c.stats == nil
 		c.stats = stats
 		cs.sched.SetTraffic(c.name, traffic)
+		cs.sched.SetServing(c.name, float64(stats.GetServeBytesPerS()))
 		if first && cs.sizesKnown(c.region) {
 			cs.sched.Repin(c.region)
 		}

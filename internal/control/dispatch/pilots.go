@@ -281,7 +281,7 @@ func (r *reconciler) takeRequest(p *pilot) {
 			r.sched.SetMovable(a.id, a.usage.GetStalledS())
 		}
 		if a.phase == api.Held_PHASE_UPLOADING {
-			r.sched.Release(a.id)
+			r.sched.Storing(a.id, h.GetResultBytes())
 		} else if !a.stalled && !h.GetStuck() {
 			r.lastProgress = r.now
 		}

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -196,6 +197,9 @@ func (r *reconciler) sweep() {
 	r.backlog.sweep()
 	nodes := r.Nodes()
 	r.health.Stores = health.SurveyStores(nodes)
+	for _, region := range r.dir.GetLayout().GetRegions() {
+		r.sched.SetKeeps(region.GetName(), placement.Keeps(nodes, region.GetName()))
+	}
 	r.sweepRations(nodes)
 }
 

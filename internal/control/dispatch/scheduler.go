@@ -28,12 +28,13 @@ type attemptEvents interface {
 	SetMovable(id schedule.AttemptID, stalled float64)
 	Trimmed(id schedule.AttemptID, end uint32)
 	Release(id schedule.AttemptID)
-	Uploaded(region string, bytes int64)
+	Storing(id schedule.AttemptID, bytes int64)
 	End(id schedule.AttemptID, finished *schedule.Usage)
 }
 
 type decisions interface {
 	Configure(schedule.Config) error
+	SetKeeps(region string, keeps bool)
 	Limit(jobs map[string]int)
 	Advance(now float64)
 	Due() float64
@@ -72,6 +73,7 @@ type cacheScheduler interface {
 	Measured(selection uint64, bytes, of int64)
 	SetDelayed(cache string, files []uint64)
 	SetTraffic(cache string, t schedule.Traffic)
+	SetServing(cache string, rate float64)
 	RecallStaged(region string, in schedule.Input, came schedule.Held, age float64)
 	Repin(region string)
 

@@ -8,6 +8,7 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	if p == nil {
 		p = &state.Pilot{ID: id, Machine: m, SpareSince: s.state.Now}
 		p.Shape = s.state.JoinShape(p)
+		p.JoinSite()
 		p.Free = state.Size{Resources: m.Resources, MachineDisk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
 		s.state.Pilots[id] = p
 		s.state.Refresh(p)
@@ -46,6 +47,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	delete(s.state.Pilots, id)
 	s.state.LeaveOffer(p)
 	s.state.LeaveShape(p)
+	p.LeaveSite()
 	if j := p.Reserved; j != nil {
 		s.state.Unreserve(j)
 	}

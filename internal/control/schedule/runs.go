@@ -201,6 +201,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	delete(s.runs, id)
 	j := r.Job
 	r.Ended = true
+	s.settleOutput(r, finished)
 	s.state.Count(j, -1)
 	r.Pilot.Free.Disk += j.Need.Disk
 	s.state.Charge(j.Task.Owner, -1, 0)

@@ -91,6 +91,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 			s.stager.ReviewFile(at)
 		default:
 			g.Review(g.Running[at])
+			g.ReviewFlows(g.Running[at])
 			w.runs = append(w.runs, g.Running[at])
 		}
 	}
@@ -124,9 +125,9 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 
 // place brings what j needs up to date, and posts it.
 func (s *Scheduler) place(j *state.Job) {
-	confined := j.Confined()
+	kind := j.Kind()
 	s.matcher.Review(j)
-	if j.Confined() != confined { // other regions may run it now
+	if j.Kind() != kind { // other regions may suit it now
 		s.stager.ReviewJob(j)
 	}
 	s.matcher.Place(j)

@@ -54,7 +54,8 @@ type Group struct {
 
 // Region is what the plan is told of a region, and what it says.
 type Region struct {
-	Markets [Kinds]Market
+	Markets [Cores]Market
+	Pipes   [Pipes]Pipe
 	Running float64 // core-seconds that its running jobs have left
 	Rate    float64 // of its link
 
@@ -132,9 +133,10 @@ func (p *Plan) share(g *Group) (least Cost) {
 	top, spread := math.Inf(-1), 1.0
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		net := r.Markets[g.kind].appeal - r.loss(c)
+		loss := r.loss(c) + r.dues(g.kind)
+		net := r.Markets[g.kind.Core].appeal - loss
 		if net > top {
-			top, spread = net, 1+r.loss(c)/8
+			top, spread = net, 1+loss/8
 		}
 		least, p.parts = min(least, c), append(p.parts, net)
 	}
@@ -181,7 +183,7 @@ func (p *Plan) Improve(s Shape, lead float64) {
 		r := &p.Regions[i]
 		r.Finish = (r.Markets[AnyCore].work + r.Running) / max(r.Markets[AnyCore].Cores, 1)
 		r.demand += r.demandStep.toward(s.demand(r.Finish+lead, mean+lead)-r.demand, 0.05, s.Stiffness/4)
-		for kind := range Kinds {
+		for kind := range Cores {
 			m := &r.Markets[kind]
 			if kind != AnyCore {
 				m.charge(s, mean, lead)
@@ -192,6 +194,7 @@ func (p *Plan) Improve(s Shape, lead float64) {
 		r.toll = cmp.Or(r.toll, p.UsualToll)
 		r.toll *= math.Exp(r.tollStep.toward(math.Log(p.UsualToll/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
 	}
+	p.chargePipes(s, lead)
 	p.version++
 }
 
@@ -217,6 +220,9 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		for kind := range r.Markets {
 			r.Markets[kind].work = 0
 		}
+		for k := range r.Pipes {
+			r.Pipes[k].bytes = 0
+		}
 	}
 	every := len(p.groups)/maxGroups + 1
 	for at := p.version % every; at < len(p.groups); at += every {
@@ -234,9 +240,10 @@ func (p *Plan) divide() (work, unavoidable float64) {
 			r := &p.Regions[i]
 			part := p.parts[i] * w
 			r.Markets[AnyCore].work += part
-			if g.kind != AnyCore {
-				r.Markets[g.kind].work += part
+			if g.kind.Core != AnyCore {
+				r.Markets[g.kind.Core].work += part
 			}
+			r.carry(g.kind, part)
 			if c != Free && part > 0 {
 				r.Incoming, r.bytes = r.Incoming+part, r.bytes+part*bytesOf(c)
 			}
@@ -259,19 +266,20 @@ func (p *Plan) evaluate(g *Group) {
 	demand, appeal := none, none
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		m := &r.Markets[g.kind]
-		demand.add(i, r.demand-m.premium-r.loss(c))
-		appeal.add(i, m.appeal-r.loss(c))
+		m := &r.Markets[g.kind.Core]
+		demand.add(i, r.demand-m.premium-r.loss(c)-r.dues(g.kind))
+		appeal.add(i, m.appeal-r.loss(c)-r.dues(g.kind))
 	}
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		switch m, other := &r.Markets[g.kind], appeal.best(i); {
+		switch m, other := &r.Markets[g.kind.Core], appeal.best(i); {
 		case c == Impossible:
 			g.gain[i], g.regret[i] = 0, 0
 		case math.IsInf(other, -1):
 			g.gain[i], g.regret[i] = float32(alone+2*r.loss(c)), alone
 		default:
-			g.gain[i], g.regret[i] = float32(softPlus(m.appeal-other)), float32(r.demand-m.premium-demand.best(i))
+			dues := r.dues(g.kind)
+			g.gain[i], g.regret[i] = float32(softPlus(m.appeal-dues-other)), float32(r.demand-m.premium-dues-demand.best(i))
 		}
 	}
 }

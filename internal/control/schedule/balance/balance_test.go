@@ -16,8 +16,8 @@ func TestCostsRoundToWithinAQuarterOctave(t *testing.T) {
 func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 	for rate, want := range map[float64]struct{ work, linkShare float64 }{1e6: {450, 0.45}, 500: {150, 0.8}} {
 		p := &Plan{Regions: []Region{{Markets: cores(10), Rate: rate}, {Markets: cores(10), Rate: rate}}}
-		dense := p.Move(nil, AnyCore, []Cost{Free, CostOf(100)}, 600)
-		sparse := p.Move(nil, AnyCore, []Cost{Free, CostOf(1e6)}, 400)
+		dense := p.Move(nil, Kind{}, []Cost{Free, CostOf(100)}, 600)
+		sparse := p.Move(nil, Kind{}, []Cost{Free, CostOf(1e6)}, 400)
 		for range 300 {
 			p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 		}
@@ -33,8 +33,8 @@ func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 
 func TestThePlanFollowsALossOfSlotsWithinAFewPasses(t *testing.T) {
 	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}, {Markets: cores(100), Rate: 1}}}
-	p.Move(nil, AnyCore, []Cost{Free, Free, Impossible}, 15_000)
-	p.Move(nil, AnyCore, []Cost{Impossible, Free, Free}, 15_000)
+	p.Move(nil, Kind{}, []Cost{Free, Free, Impossible}, 15_000)
+	p.Move(nil, Kind{}, []Cost{Impossible, Free, Free}, 15_000)
 	for _, first := range []float64{100, 20, 180} {
 		p.Regions[0].Markets = cores(first)
 		for range 40 {
@@ -48,13 +48,13 @@ func TestThePlanFollowsALossOfSlotsWithinAFewPasses(t *testing.T) {
 	}
 }
 
-func cores(n float64) [Kinds]Market { return [Kinds]Market{AnyCore: {Cores: n}} }
+func cores(n float64) [Cores]Market { return [Cores]Market{AnyCore: {Cores: n}} }
 
 func TestWorkThatNeedsScarceCoresFollowsThemAndOtherWorkMakesRoom(t *testing.T) {
 	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1e6}, {Markets: cores(100), Rate: 1e6}}}
 	p.Regions[0].Markets[Steady].Cores, p.Regions[1].Markets[Steady].Cores = 5, 80
-	confined := p.Move(nil, Steady, []Cost{Free, CostOf(100)}, 6000)
-	p.Move(nil, AnyCore, []Cost{Free, Free}, 14_000)
+	confined := p.Move(nil, Kind{Core: Steady}, []Cost{Free, CostOf(100)}, 6000)
+	p.Move(nil, Kind{}, []Cost{Free, Free}, 14_000)
 	for range 300 {
 		p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 	}

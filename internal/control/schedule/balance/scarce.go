@@ -2,15 +2,21 @@ package balance
 
 import "math"
 
-// A Kind is the cores of a region that a job can use. Any but AnyCore is scarce: only some of a region's cores are of it,
-// so its jobs may queue while the others idle.
-type Kind uint8
+// A Kind is what some jobs need of a region, besides their inputs.
+type Kind struct {
+	Core   Core
+	Levels Levels
+}
 
-// The kinds.
+// A Core is the cores of a region that a job can use. Any but AnyCore is scarce: only some of a region's cores are of it,
+// so its jobs may queue while the others idle.
+type Core uint8
+
+// The kinds of core.
 const (
-	AnyCore Kind = iota
+	AnyCore Core = iota
 	Steady       // those that are never reclaimed
-	Kinds
+	Cores
 )
 
 // A Market is the cores of one kind in one region.

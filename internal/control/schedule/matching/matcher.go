@@ -120,16 +120,23 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 		return nil
 	}
 	takes := func(j *state.Job) bool { return (j.Reserved == nil || j.Need.Fits(p.Free)) && m.Takes(p, j) }
-	first := b.First(&state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes})
+	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes}
+	var band state.Band
+	if t != state.UrgentTier {
+		band = m.PilotBand(p)
+	}
+	q.Free.Band = band
+	first := b.First(q)
 	if first == nil {
 		return nil
 	}
-	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: takes}
+	q.Free = p.Free
+	q.Free.Band = band
 	if j := m.overtake(r, t, q, first); j != nil {
 		return j
 	}
 	if first.Need.Fits(p.Free) {
-		return m.tenant(p, t, *q, first)
+		return m.mix(p, t, *q, m.tenant(p, t, *q, first))
 	}
 	l := first.Spots[r.Index].Lane
 	l.Starved = cmp.Or(l.Starved, m.Now)

@@ -152,15 +152,15 @@ func (m *Matcher) considerShort(j *state.Job) {
 // Review brings up to date what j needs of a machine. The caller places it again.
 func (m *Matcher) Review(j *state.Job) {
 	m.considerShort(j)
-	if j.Saves && j.Task.Saving == (spec.Saving{}) {
-		return
-	}
 	before := j.Need
 	if !j.Saves {
 		m.guessTime(j)
 	}
-	j.Need.Life = m.lifeNeeded(j)
-	m.Label(j)
+	if !j.Saves || j.Task.Saving != (spec.Saving{}) {
+		j.Need.Life = m.lifeNeeded(j)
+		m.Label(j)
+	}
+	j.Need.Band = m.BandOf(j)
 	if j.Need != before {
 		m.Unreserve(j)
 		j.Unpost()

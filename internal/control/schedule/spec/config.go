@@ -13,6 +13,8 @@ type Config struct {
 	GroupWeights map[string]float64
 	// Links and Egress are the operator's caps, in bytes a second, by region and by origin.
 	Links, Egress map[string]float64
+	// SiteLinks is what some sites' pilots can read together, in bytes a second.
+	SiteLinks map[string]float64
 }
 
 // The policies. The last two exist for comparison: they stage nothing, and neither cut nor preempt.

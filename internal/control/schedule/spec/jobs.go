@@ -31,6 +31,7 @@ type Task struct {
 	Streams     bool   // its jobs read only what they ask for
 	Saving      Saving // of those of its jobs that save
 	Priority    int    // among its user's tasks, highest first
+	Delivered   bool   // its outputs are copied to a destination, wherever they were committed
 	Submitted   float64
 	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
 }
@@ -118,6 +119,8 @@ type Usage struct {
 	Computed     float64 // run time, without waits for input
 	Read, Missed int64
 	Part         int64  // the bytes of a finished piece's outputs
+	PartLeft     bool   // they went to another region
+	Output       int64  // the bytes of a finished job's
 	Next         uint32 // the first step that it has not finished
 }
 

@@ -63,7 +63,7 @@ func (p post) Before(q post) bool {
 // Add posts j, which must not be posted in the board's region.
 func (b *board) Add(j *Job, region int, rank float64) {
 	st := cmp.Or(b.anyone, j.Task.Owner).seat(b)
-	at := slices.IndexFunc(st.Lanes, func(l *lane) bool { return l.class == j.Class && l.life == j.Need.Life })
+	at := slices.IndexFunc(st.Lanes, func(l *lane) bool { return l.class == j.Class && l.life == j.Need.Life && l.least.Band == j.Need.Band })
 	if at < 0 {
 		at = len(st.Lanes)
 		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, region: region, least: nothing()})

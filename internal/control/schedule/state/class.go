@@ -17,6 +17,7 @@ type Size struct {
 	Time        float64
 	Life        float32 // the mean time until the machine is reclaimed
 	Tags        uint64  // a Bloom filter, good for ruling out; the class has the tags themselves
+	Band        Band
 }
 
 // NarrowBit marks jobs that fit any slot; an offer without it asks for a more demanding one. No tag hashes to it.
@@ -31,17 +32,17 @@ func nothing() Size {
 	for kind := range most {
 		most[kind] = math.MaxInt64
 	}
-	return Size{resource.FromEntries(most), math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
+	return Size{resource.FromEntries(most), math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64, Band{}}
 }
 
 // Fits reports whether an offer covers n.
 func (n Size) Fits(offer Size) bool {
-	return n.Within(offer.Resources) && n.MachineDisk <= offer.MachineDisk && n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0
+	return n.Within(offer.Resources) && n.MachineDisk <= offer.MachineDisk && n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0 && n.Band.Within(offer.Band)
 }
 
 // Least returns a size that fits every offer that n or m fits.
 func (n Size) Least(m Size) Size {
-	return Size{n.Min(m.Resources), min(n.MachineDisk, m.MachineDisk), min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags}
+	return Size{n.Min(m.Resources), min(n.MachineDisk, m.MachineDisk), min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags, n.Band.Least(m.Band)}
 }
 
 func tagBits(tags []string) (bits uint64) {

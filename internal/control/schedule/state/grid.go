@@ -46,6 +46,7 @@ type Grid struct {
 	Forecast forecast.Model
 	Plan     balance.Plan
 	outlook
+	gridFlows
 }
 
 // outlook sums up the jobs that wait or run.
@@ -102,13 +103,14 @@ func (s *Grid) Rebalance() {
 	if s.Counted > 0 {
 		s.Length = max(s.lengths/float64(s.Counted), 1e-3)
 	}
-	s.Capacity, s.rate = 0, 0
+	s.Capacity, s.rate, s.thinnest = 0, 0, [balance.Flows]float64{}
 	for i, r := range s.Regions {
 		planned := &s.Plan.Regions[i]
 		planned.Running, planned.Rate = max(r.running, 0), r.Rate()
 		for kind := range planned.Markets {
-			planned.Markets[kind].Cores = r.supply(balance.Kind(kind))
+			planned.Markets[kind].Cores = r.supply(balance.Core(kind))
 		}
+		s.planPipes(r, planned)
 		s.Capacity, s.rate = s.Capacity+r.Capacity(), s.rate+r.Rate()
 		r.Hunger = max(0, 1-r.Queued()/s.Length)
 	}

@@ -18,9 +18,10 @@ type Task struct {
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
-	Columns  *Columns // that its jobs read, if that is known
-	Short    bool     // it goes before other users' long tasks
-	Begun    int      // attempts
+	taskFlows
+	Columns *Columns // that its jobs read, if that is known
+	Short   bool     // it goes before other users' long tasks
+	Begun   int      // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
 }
@@ -101,7 +102,7 @@ type placement struct {
 	Due       *Region // whose link is to complete its inputs, whatever they are worth
 	Deferred  bool    // every region would have to fetch some of its inputs again, and none can afford that
 
-	homedAs balance.Kind // under which its home counts it
+	homedAs balance.Core // under which its home counts it
 }
 
 // Work is the core-seconds that j is expected to take.
@@ -115,8 +116,10 @@ func (j *Job) TaskWork() float64 {
 // Confined reports whether j may have only machines that are never reclaimed, so that its inputs must go where there are some.
 func (j *Job) Confined() bool { return j.Need.Life == Steady }
 
-// Kind is the kind of core that j needs.
-func (j *Job) Kind() balance.Kind {
+// Kind is what j needs of a region, besides its inputs.
+func (j *Job) Kind() balance.Kind { return balance.Kind{Core: j.core(), Levels: j.Need.Band.Levels()} }
+
+func (j *Job) core() balance.Core {
 	if j.Confined() {
 		return balance.Steady
 	}
@@ -173,12 +176,14 @@ type Run struct {
 	Movable  bool    // it has saved, and would leave if it were asked to
 	Ended    bool
 	Released bool // its cores and memory are free again
+	runFlows
 }
 
 // List counts v among the runs that hold cores.
 func (s *Grid) List(v *Run) {
 	s.Running = append(s.Running, v)
 	v.Index = len(s.Running)
+	s.startFlows(v)
 	s.Review(v)
 }
 
@@ -188,6 +193,7 @@ func (s *Grid) Unlist(v *Run) {
 		return
 	}
 	v.setLeft(0)
+	v.countFlows(-1)
 	n := len(s.Running) - 1
 	s.Running[v.Index-1], s.Running[n].Index = s.Running[n], v.Index
 	s.Running, v.Index, v.Movable = slices.Delete(s.Running, n, n+1), 0, false

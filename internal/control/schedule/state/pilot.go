@@ -25,6 +25,8 @@ type Pilot struct {
 	IsFresh    bool
 	Offer      *offer
 	inOffer    int
+	site       *siteLink
+	uploads    gauge
 }
 
 // An offer is the idle pilots of a region whose free parts are alike. One search answers for all of
@@ -39,6 +41,7 @@ type offerKey struct {
 	shape      *Shape
 	only       *User
 	Congested  bool
+	band       Band
 	slot       spec.Resources
 	disk, time int // powers of two
 }
@@ -64,7 +67,7 @@ func (s *Grid) Refresh(p *Pilot) {
 
 // Vacant is what p would have free if it ran nothing.
 func (s *Grid) Vacant(p *Pilot) Size {
-	return Size{p.Machine.Resources, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags}
+	return Size{p.Machine.Resources, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags, Band{}}
 }
 
 // TimeLeft is how long p has until its allocation ends.
@@ -78,7 +81,7 @@ func (s *Grid) TimeLeft(p *Pilot) float64 {
 // JoinOffer leaves p waiting with its like.
 func (s *Grid) JoinOffer(p *Pilot) {
 	r := p.Shape.Region
-	key := offerKey{p.Shape, p.Only, p.Congested, p.Free.Slot(), bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
+	key := offerKey{p.Shape, p.Only, p.Congested, s.ownBand(p), p.Free.Slot(), bits.Len64(uint64(max(p.Free.Disk, 0))), math.Ilogb(s.TimeLeft(p))}
 	o := r.offerByKey[key]
 	if o == nil {
 		o = &offer{offerKey: key}

@@ -20,7 +20,7 @@ type Region struct {
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
 	running    float64 // core-seconds that its runs had left when they were last reviewed
 
-	workByKind [balance.Kinds]float64 // Work, by the kind of core that it needs
+	workByKind [balance.Cores]float64 // Work, by the kind of core that it needs
 
 	shapes     []*Shape
 	shapeByKey map[shapeKey]*Shape
@@ -33,6 +33,7 @@ type Region struct {
 	Reserving  []*Pilot    // that have begun to make room for a job since the last Match
 
 	link
+	regionFlows
 	cacheSpace
 }
 
@@ -69,7 +70,7 @@ func (r *Region) Stir() {
 func (r *Region) Capacity() float64 { return float64(r.Cores) + float64(r.Potential)/2 }
 
 // supply is r's cores of a kind, counted in the same way.
-func (r *Region) supply(kind balance.Kind) float64 {
+func (r *Region) supply(kind balance.Core) float64 {
 	if kind == balance.AnyCore {
 		return r.Capacity()
 	}
@@ -102,7 +103,7 @@ func (s *Grid) WaitAtHome(j *Job) float64 {
 // SetHome counts j's work toward r, which may be nil, in place of its old home.
 func (j *Job) SetHome(r *Region) {
 	j.Home.count(j, -1)
-	j.Home, j.homedAs = r, j.Kind()
+	j.Home, j.homedAs = r, j.core()
 	j.Home.count(j, 1)
 }
 

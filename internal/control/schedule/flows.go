@@ -1,0 +1,66 @@
+package schedule
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// SetKeeps says whether a region's outputs are committed on its own stores, so that only deliveries take its way out.
+func (s *Scheduler) SetKeeps(region string, keeps bool) {
+	if keeps || slices.ContainsFunc(s.state.Regions, func(r *state.Region) bool { return r.Name == region }) { // each known region costs memory for each job
+		s.state.Region(region).Keeps = keeps
+	}
+}
+
+// SetServing says how many bytes a declared cache can send in a second; 0 is unknown.
+func (s *Scheduler) SetServing(cacheName string, rate float64) {
+	if c := s.state.Caches[cacheName]; c != nil {
+		c.Region.SetServing(cacheName, rate)
+	}
+}
+
+// Storing says that an attempt's program has ended, and that its job's output, of so many bytes, is on its way to the stores.
+func (s *Scheduler) Storing(id AttemptID, bytes int64) {
+	if v := s.runs[id]; v != nil {
+		s.Release(id)
+		s.storing(v, bytes)
+	}
+}
+
+func (s *Scheduler) storing(v *state.Run, bytes int64) {
+	if v.Output > 0 || bytes <= 0 || v.Job.IsPiece() {
+		return
+	}
+	v.Job.Task.Outputs.Learn(bytes)
+	s.state.Storing(v, bytes)
+	if r := v.Job.RanIn; r != nil && !r.Keeps {
+		s.state.Send(r, bytes)
+	}
+}
+
+// settleOutput takes the end of v, with what it used if it finished.
+func (s *Scheduler) settleOutput(v *state.Run, finished *Usage) {
+	j := v.Job
+	if finished != nil {
+		s.storing(v, finished.Output)
+	}
+	s.state.Stored(v, finished != nil && v.Output > 0)
+	switch r := j.RanIn; {
+	case r == nil:
+	case finished == nil && !r.Keeps:
+		s.state.Send(r, -v.Output)
+	case finished == nil:
+	case finished.Part > 0:
+		j.Task.Outputs.LearnPiece(finished.Part, float64(j.Share))
+		if finished.PartLeft {
+			s.state.Send(r, finished.Part)
+			s.stager.Uploaded(r, finished.Part)
+		}
+	case !r.Keeps:
+		s.stager.Uploaded(r, v.Output)
+	case j.Task.Delivered:
+		s.state.Send(r, v.Output)
+		s.stager.Uploaded(r, v.Output)
+	}
+}

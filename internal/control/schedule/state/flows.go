@@ -1,0 +1,129 @@
+package state
+
+import (
+	"example.org/tess/internal/control/schedule/balance"
+	"example.org/tess/internal/control/schedule/forecast"
+)
+
+// A Band is a range of levels for each flow: a job's own, or those that a pilot takes. It has each top less TopLevel, and
+// then each bottom negated. So it compares as any other resource does, and the zero Band takes every job.
+type Band [2 * balance.Flows]balance.Level
+
+// AtMost narrows b to a level of a flow, and those below.
+func (b Band) AtMost(f balance.Flow, l balance.Level) Band {
+	b[f] = min(b[f], l-balance.TopLevel)
+	return b
+}
+
+// AtLeast narrows b to a level of a flow, and those above.
+func (b Band) AtLeast(f balance.Flow, l balance.Level) Band {
+	b[balance.Flows+f] = min(b[balance.Flows+f], -l)
+	return b
+}
+
+// Levels returns those of a job's band.
+func (b Band) Levels() (levels balance.Levels) {
+	for f := range balance.Flows {
+		levels[f] = -b[balance.Flows+f]
+	}
+	return levels
+}
+
+// Within reports whether an offer covers b.
+func (b Band) Within(offer Band) bool { return offer == Band{} || b.Least(offer) == b }
+
+// Least returns the band that two offers both take. Of two jobs' bands, it is within every offer that either is.
+func (b Band) Least(o Band) Band {
+	for i := range b {
+		b[i] = min(b[i], o[i])
+	}
+	return b
+}
+
+// taskFlows is what a task has shown of its flows.
+type taskFlows struct {
+	Outputs forecast.Outputs
+}
+
+// gridFlows is what is known of all regions' flows together.
+type gridFlows struct {
+	thinnest   [balance.Flows]float64 // the least that a pipe carries for each core behind it; 0 if none has a limit
+	lastStored float64                // when the latest upload that has ended began
+}
+
+// IsPiece reports whether j leaves its steps' outputs for a merge.
+func (j *Job) IsPiece() bool { return !j.Merge() && (j.ID.Piece > 0 || j.End < j.All) }
+
+// flowsOf is the bytes that j is expected to move.
+func (s *Grid) flowsOf(j *Job) (bytes [balance.Flows]float64) {
+	t := j.Task
+	bytes[balance.Read] = float64(j.Bytes)
+	if t.Streams {
+		const unseen = 0.25
+		bytes[balance.Read] = 1.5 * j.ExpectedBytes() * (t.Appetite.Read + unseen) / (t.Appetite.Of + 1)
+	}
+	bytes[balance.Written] = t.Outputs.Size()
+	if !j.Merge() {
+		bytes[balance.Written] *= float64(j.Share)
+	}
+	if t.Delivered {
+		bytes[balance.Delivered] = bytes[balance.Written]
+	}
+	return bytes
+}
+
+// negligible is the part of the thinnest pipe that jobs may need, if all are alike, and not count.
+const negligible = 1.0 / 8
+
+// BandOf works out j's levels.
+func (s *Grid) BandOf(j *Job) (b Band) {
+	for f, bytes := range s.flowsOf(j) {
+		var l balance.Level
+		if use := bytes / j.Work(); !j.Merge() && s.thinnest[f] > 0 && use > negligible*s.thinnest[f] {
+			l = balance.LevelOf(use)
+		}
+		b = b.AtMost(balance.Flow(f), l).AtLeast(balance.Flow(f), l)
+	}
+	return b
+}
+
+// traffic is what some runs are expected to move, by flow.
+type traffic struct {
+	bytes, rates [balance.Flows]float64
+}
+
+// runFlows is what a run is counted for.
+type runFlows struct {
+	bytes   [balance.Flows]float32
+	seconds float32
+	Output  int64 // the bytes that it is storing, once its program has ended
+}
+
+func (s *Grid) startFlows(v *Run) {
+	for f, bytes := range s.flowsOf(v.Job) {
+		v.bytes[f] = float32(bytes)
+	}
+	v.seconds = v.Job.Length
+	if v.Job.Merge() { // which takes next to no time, and is no measure of a rate
+		v.seconds = float32(s.Length)
+	}
+	v.countFlows(1)
+}
+
+func (v *Run) countFlows(sign float64) {
+	v.Pilot.Shape.Region.traffic.add(v, sign)
+	v.Pilot.site.add(v, sign)
+}
+
+func (t *traffic) add(v *Run, sign float64) {
+	for f, bytes := range v.bytes {
+		t.bytes[f] += sign * float64(bytes)
+		t.rates[f] += sign * float64(bytes/v.seconds)
+	}
+}
+
+// ReviewFlows counts a listed run for what its task has shown since it started.
+func (s *Grid) ReviewFlows(v *Run) {
+	v.countFlows(-1)
+	s.startFlows(v)
+}
