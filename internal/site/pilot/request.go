@@ -18,6 +18,7 @@ func fit(req *api.SyncRequest) {
 	if proto.Size(req) <= maxRequest {
 		return
 	}
+	req.Lessons = nil
 	slices.SortFunc(req.Reports, func(a, b *api.Report) int { return cmp.Compare(proto.Size(a), proto.Size(b)) })
 	for over := proto.Size(req) - maxRequest; over > 0 && len(req.GetReports()) > 0; {
 		last := len(req.GetReports()) - 1

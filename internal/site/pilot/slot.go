@@ -35,6 +35,7 @@ type slot struct {
 	mu        sync.Mutex
 	phase     api.Held_Phase
 	report    *api.Report
+	lesson    *api.Lesson
 	result    *storeclient.Letter // of a success that it is storing
 	trimmedTo uint32              // as last asked
 	news      *time.Timer         // pending word of a change that may not last
@@ -51,7 +52,7 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		s.enter(api.Held_PHASE_UPLOADING)
 	}
 	bringing := func() func() { return l.health.callStores(b.GetId()) }
-	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Bringing: bringing, Admit: admit, Ended: ended})
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Bringing: bringing, Admit: admit, Ended: ended, Teach: s.teach})
 	l.working.Go(func() {
 		defer s.attempt.Close()
 		if b.GetAwaitStores() {
@@ -145,6 +146,13 @@ func (s *slot) noteResult(result *storeclient.Letter) {
 	s.result = result
 }
 
+func (s *slot) teach(columns *api.Selection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lesson = &api.Lesson{Id: s.binding.GetId(), Columns: columns}
+	s.tell()
+}
+
 func (s *slot) finish(report *api.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -181,6 +189,9 @@ func (s *slot) setFetching(fetching bool) {
 func (s *slot) describe(req *api.SyncRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.lesson != nil {
+		req.Lessons = append(req.Lessons, s.lesson)
+	}
 	if s.report != nil {
 		req.Reports = append(req.Reports, s.report)
 		return
