@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/results"
 )
 
 // cutLogs names the logs, among a job's files in dir, that passed the grid's limit. A program's result may be what it prints.
 func cutLogs(dir string, files []Output) (cut []string, err error) {
 	for _, f := range files {
-		if f.Name != "stdout" && f.Name != "stderr" || f.Size < int64(len(api.LogCut)) {
+		if !results.MayBeCut(f.Name, f.Size) {
 			continue
 		}
 		text, err := os.ReadFile(filepath.Join(dir, f.Name))
@@ -23,14 +24,4 @@ func cutLogs(dir string, files []Output) (cut []string, err error) {
 		}
 	}
 	return cut, nil
-}
-
-// resumedLogs names the logs, among an attempt's files, that may repeat or lack lines where it went on from a save.
-func resumedLogs(attempt *api.Attempt, files []Output) (resumed []string) {
-	for _, f := range files {
-		if attempt.GetUsage().GetResumedLog() && (f.Name == "stdout" || f.Name == "stderr") {
-			resumed = append(resumed, f.Name)
-		}
-	}
-	return resumed
 }

@@ -2,15 +2,14 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/results"
 )
 
 // ErrEqualInputs means that a task, or one before it in its chain, read two files of one dataset that have the same bytes.
 // No origin has shown them to be separate files, so they may be one under two names, which its results then count twice.
-var ErrEqualInputs = errors.New("the same bytes were read twice")
+var ErrEqualInputs = results.ErrEqualInputs
 
 // showForGet returns a task's status and lineage as of one moment.
 func (c *Client) showForGet(ctx context.Context, task uint64, opts GetOptions) (*api.ShowResponse, error) {
@@ -18,10 +17,5 @@ func (c *Client) showForGet(ctx context.Context, task uint64, opts GetOptions) (
 	if err != nil || opts.AllowEqualInputs {
 		return shown, err
 	}
-	for _, equal := range shown.GetLineage().GetEqualInputs() {
-		if !equal.GetCopies() {
-			return nil, fmt.Errorf("%w: %s, and no origin shows them to be separate files", ErrEqualInputs, equal.Describe())
-		}
-	}
-	return shown, nil
+	return shown, results.CheckInputs(shown.GetLineage())
 }

@@ -1,12 +1,8 @@
 package client
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -24,50 +19,25 @@ import (
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/localpath"
+	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/glob"
 )
 
 const (
 	// ManifestName is the file in which Get lists what it fetched.
-	ManifestName = "manifest.json"
+	ManifestName = results.ManifestName
 
-	ownerName       = ".tess-task"
-	manifestVersion = 1
+	ownerName = results.MarkName
 )
 
-// Manifest is the content of the file ManifestName.
-type Manifest struct {
-	Version int           `json:"version"`
-	Task    uint64        `json:"task"`
-	Globs   []string      `json:"globs,omitempty"` // if only the files that fit these were fetched
-	Jobs    []ManifestJob `json:"jobs"`            // those that were fetched, each into the folder of its number
-	Missing []ManifestJob `json:"missing"`         // those that have no result
-	ManifestLineage
-	Complete bool `json:"complete"` // no log is cut, and nothing is missing or left out, here or earlier in the task's chain
-}
-
-// ManifestLineage says what the outputs come from, and what they leave out.
-type ManifestLineage struct {
-	Code        []*api.Code     `json:"code"`     // of the task, its retries and the tasks before it
-	LeftOut     []*api.Omission `json:"left_out"` // by a trial or by --skip-failed
-	MoreLeftOut uint64          `json:"more_left_out,omitempty"`
-}
-
-// ManifestJob says what one job covers.
-type ManifestJob struct {
-	Job     uint32            `json:"job"`
-	State   string            `json:"state"`
-	Reason  string            `json:"reason,omitempty"`
-	Dataset string            `json:"dataset,omitempty"`
-	Labels  map[string]string `json:"labels,omitempty"`
-	Inputs  []string          `json:"inputs"`
-	MadeBy  uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
-	Sent    string            `json:"sent,omitempty"`    // as in that Code
-	Files   []Output          `json:"files,omitempty"`
-	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
-	// Resumed are the logs among them that go on from a save made on --save-signal, and may repeat or lack lines there.
-	Resumed []string `json:"resumed,omitempty"`
-}
+type (
+	// Manifest is the content of the file ManifestName.
+	Manifest = results.Manifest
+	// ManifestLineage says what the outputs come from, and what they leave out.
+	ManifestLineage = results.ManifestLineage
+	// ManifestJob says what one job covers.
+	ManifestJob = results.Job
+)
 
 // GetOptions adjusts Get.
 type GetOptions struct {
@@ -116,26 +86,21 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	if status.GetState() != Done && !opts.Partial {
 		return result, incomplete(status)
 	}
-	// Task ids repeat from grid to grid.
-	owner, err := claim(dir, fmt.Sprintf("task %d of grid %.6x", task, sha256.Sum256(c.ca)))
+	owner, err := claim(dir, results.Mark(task, c.ca))
 	if err != nil {
 		return result, err
 	}
 	defer owner.Close()
 	ctx, release := owner.Guard(ctx)
 	defer release()
-	manifest, err := startManifest(dir, task, opts.Globs)
+	part, err := os.Create(filepath.Join(dir, ".tess-part-manifest"))
 	if err != nil {
 		return result, err
 	}
-	defer manifest.file.Close()
-	sent, lost := map[uint64]string{}, 0
-	for _, code := range shown.GetLineage().GetCode() {
-		sent[code.GetTask()] = code.GetSent()
-	}
-	err = c.fetchJobs(ctx, task, dir, opts.Globs, func(job ManifestJob) {
-		job.Sent = sent[job.MadeBy]
-		manifest.add(job)
+	defer part.Close()
+	manifest, lost := results.NewWriter(part, task, opts.Globs), 0
+	err = c.fetchJobs(ctx, task, shown.GetLineage(), dir, opts.Globs, func(job ManifestJob) {
+		manifest.Add(job)
 		if job.Files == nil {
 			result.Missing++
 			if job.State != Failed { // which the task is done without
@@ -162,7 +127,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	}
 	result.Lineage = shown.GetLineage()
 	if err = cmp.Or(owner.Check(), err); err == nil {
-		err = manifest.finish(result.Lineage)
+		err = finishManifest(manifest, part, result.Lineage)
 	}
 	if err == nil && lost > 0 && !opts.Partial {
 		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed or lost; see %s", task, ErrIncomplete, lost, filepath.Join(dir, ManifestName))
@@ -171,7 +136,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 }
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
-func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, globs []string, done func(ManifestJob)) error {
+func (c *Client) fetchJobs(ctx context.Context, task uint64, lineage *api.Lineage, dir string, globs []string, done func(ManifestJob)) error {
 	record, err := openFetchRecord(dir)
 	if err != nil {
 		return err
@@ -181,35 +146,29 @@ func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, globs [
 		if job.GetIntermediate() {
 			return nil, nil
 		}
-		entry, err := c.fetchJob(ctx, job, dir, globs, record)
+		entry, err := c.fetchJob(ctx, job, lineage, dir, globs, record)
 		return func() error { done(entry); return nil }, err
 	})
 }
 
-func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []string, record *fetchRecord) (entry ManifestJob, err error) {
-	entry = ManifestJob{
-		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
-		Labels: job.GetLabels(), Inputs: append([]string{}, job.GetInputs()...),
-	}
-	switch {
-	case job.GetRemoved():
-		entry.Reason = "its outputs have been removed"
-	case job.GetState() == Committed:
-		entry.MadeBy = job.Result().GetId().GetTask()
-		into := filepath.Join(dir, strconv.Itoa(int(job.GetJob())))
+func (c *Client) fetchJob(ctx context.Context, job Job, lineage *api.Lineage, dir string, globs []string, record *fetchRecord) (entry ManifestJob, err error) {
+	var files []Output
+	var cut []string
+	if job.GetState() == Committed && !job.GetRemoved() {
+		into := filepath.Join(dir, results.JobFolder(job.GetJob()))
 		err = record.begin(job.GetJob(), job.Result().GetStored().GetObject(), into, func() ([]string, error) {
 			return c.pickedNames(ctx, job, job.Result(), globs)
 		})
 		if err == nil {
-			entry.Files, err = c.Extract(ctx, job, job.Result(), into, globs...)
+			files, err = c.Extract(ctx, job, job.Result(), into, globs...)
 		}
 		if err == nil {
-			entry.Resumed = resumedLogs(job.Result(), entry.Files)
-			entry.Cut, err = cutLogs(into, entry.Files)
+			cut, err = cutLogs(into, files)
 		}
-		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
-			entry.Reason, err = "no store has a whole copy of its outputs", nil
-		}
+	}
+	entry = results.Describe(job.Job, lineage, files, cut)
+	if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
+		entry.Reason, err = "no store has a whole copy of its outputs", nil
 	}
 	return entry, err
 }
@@ -251,60 +210,13 @@ func claim(dir, task string) (_ *dirlock.Lock, err error) {
 	return lock, err
 }
 
-// manifestWriter streams a Manifest, a job to a line, and gives it its name only when it is whole.
-type manifestWriter struct {
-	path    string
-	file    *os.File
-	text    *bufio.Writer
-	fetched int
-	cut     bool
-	missing []ManifestJob
-}
-
-func startManifest(dir string, task uint64, globs []string) (*manifestWriter, error) {
-	file, err := os.Create(filepath.Join(dir, ".tess-part-manifest"))
-	if err != nil {
-		return nil, err
-	}
-	m := &manifestWriter{path: filepath.Join(dir, ManifestName), file: file, text: bufio.NewWriter(file)}
-	fmt.Fprintf(m.text, `{"version":%d,"task":%d,`, manifestVersion, task)
-	if len(globs) > 0 {
-		list, _ := json.Marshal(globs) // any text can be written
-		fmt.Fprintf(m.text, `"globs":%s,`, list)
-	}
-	fmt.Fprint(m.text, `"jobs":[`)
-	return m, nil
-}
-
-func (m *manifestWriter) add(job ManifestJob) {
-	if job.Files == nil {
-		m.missing = append(m.missing, job)
-		return
-	}
-	m.write(m.fetched, job)
-	m.fetched, m.cut = m.fetched+1, m.cut || len(job.Cut) > 0
-}
-
-// write leaves errors for Flush to report.
-func (m *manifestWriter) write(index int, job ManifestJob) {
-	line, _ := json.Marshal(job)
-	fmt.Fprintf(m.text, "%s\n%s", ","[:min(index, 1)], line)
-}
-
-func (m *manifestWriter) finish(lineage *api.Lineage) error {
-	fmt.Fprint(m.text, "\n],\"missing\":[")
-	for i, job := range m.missing {
-		m.write(i, job)
-	}
-	fields, err := json.Marshal(ManifestLineage{
-		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
-	})
-	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0)
-	dir := filepath.Dir(m.path)
-	if err := errors.Join(err, m.text.Flush(), parcel.Sync(m.file), m.file.Close(), syncFolders(dir)); err != nil {
+// finishManifest gives a manifest its name only when it is whole.
+func finishManifest(manifest *results.Writer, part *os.File, lineage *api.Lineage) error {
+	dir := filepath.Dir(part.Name())
+	if err := errors.Join(manifest.Finish(lineage), parcel.Sync(part), part.Close(), syncFolders(dir)); err != nil {
 		return err
 	}
-	if err := os.Rename(m.file.Name(), m.path); err != nil {
+	if err := os.Rename(part.Name(), filepath.Join(dir, ManifestName)); err != nil {
 		return err
 	}
 	return syncFolders(dir)

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/glob"
 )
 
@@ -85,11 +86,7 @@ func (c *Client) ReadFile(ctx context.Context, job Job, attempt *api.Attempt, na
 }
 
 // Output describes a file that was fetched.
-type Output struct {
-	Name   string `json:"name"`
-	Size   int64  `json:"size"`
-	BLAKE3 string `json:"blake3"`
-}
+type Output = results.File
 
 // Extract fetches and verifies into dir all that an attempt stored, or the files that fit some patterns.
 // A file gets its name only when it is whole and on the disk, and a second call fetches only what is missing or has changed.

@@ -3,7 +3,6 @@ package userapi
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -11,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	outdir "example.org/tess/internal/results"
 )
 
 // mostVerdicts bounds the memory of logs that have been searched.
@@ -18,7 +18,7 @@ const mostVerdicts = 1 << 18
 
 // checkUncut refuses a log whose middle is missing. Only its text tells: the limit may have changed since it was cut, or while its job ran.
 func (svc *Service) checkUncut(ctx context.Context, o *output, f parcel.File) error {
-	if f.Name != "stdout" && f.Name != "stderr" || f.Size < int64(len(api.LogCut)) {
+	if !outdir.MayBeCut(f.Name, f.Size) {
 		return nil
 	}
 	object := o.stored.GetObject()
@@ -37,9 +37,9 @@ func findCut(ctx context.Context, stores *storeclient.Client, capability string,
 		end, err := stores.Peek(ctx, capability, o.stored, f, reach)
 		return bytes.Contains(end, []byte(api.LogCut)), err
 	}
-	var cut cutFinder
+	var cut outdir.CutFinder
 	err := stores.Stream(ctx, capability, o.stored, f.Name, &cut)
-	return cut.found, err
+	return cut.Found, err
 }
 
 // cutLogs remembers which logs are cut, so that a request which runs out of time goes on from there when it is repeated.
@@ -83,17 +83,4 @@ func (c *cutLogs) note(log string, cut bool) {
 		c.cut = map[string]bool{}
 	}
 	c.cut[log] = cut
-}
-
-// cutFinder looks for api.LogCut in what is written to it.
-type cutFinder struct {
-	found bool
-	last  []byte
-}
-
-func (c *cutFinder) Write(p []byte) (int, error) {
-	text := slices.Concat(c.last, p)
-	c.found = c.found || bytes.Contains(text, []byte(api.LogCut))
-	c.last = text[max(len(text)-len(api.LogCut), 0):]
-	return len(p), nil
 }
