@@ -13,6 +13,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/data/remote"
 )
 
 // A referral is the sending of a request on to another server.
@@ -24,7 +26,7 @@ type referral struct {
 // referralOf returns nil if the server that was asked gave the response.
 func referralOf(resp *http.Response) (r *referral) {
 	for hop := resp.Request; hop.Response != nil; hop = hop.Response.Request {
-		from, certain := hop.Response.Request.URL, isXRootD(hop.Response)
+		from, certain := hop.Response.Request.URL, remote.IsXRootD(hop.Response)
 		if from.Host != hop.URL.Host && (certain || r == nil || !r.certain) {
 			r = &referral{from, resp.Request.URL, certain}
 		}

@@ -3,22 +3,18 @@ package archive
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
-	"os"
-	"path"
 	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
 	"unicode"
 
+	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -38,53 +34,15 @@ type server struct {
 func (s *server) String() string { return s.base.Host }
 
 func newServer(base *url.URL, cfg Config) (*server, error) {
-	transport := &http.Transport{DialContext: cfg.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true, TLSClientConfig: &tls.Config{}}
-	if cfg.Dial == nil {
-		transport.DialContext = new(net.Dialer).DialContext
+	transport, err := remote.NewTransport(cfg.CA, cfg.Dial)
+	if err != nil {
+		return nil, err
 	}
-	if cfg.CA != "" {
-		pem, err := os.ReadFile(cfg.CA)
-		if err != nil {
-			return nil, fmt.Errorf("read the archive's certificates: %w", err)
-		}
-		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", cfg.CA)
-		}
-	}
-	client := &http.Client{Transport: keepPath{transport}, CheckRedirect: checkRedirect}
+	client := &http.Client{Transport: keepPath{transport}, CheckRedirect: remote.CheckRedirect}
 	return &server{base: *base, transport: transport, client: client, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}, nil
 }
 
-func checkRedirect(req *http.Request, via []*http.Request) error {
-	// Go would repeat a redirected PROPFIND as a GET.
-	if len(via) >= 10 || req.Method != via[0].Method {
-		return http.ErrUseLastResponse
-	}
-	if via[0].URL.Scheme != "https" || req.URL.Scheme == "https" {
-		return nil
-	}
-	// Go keeps credentials from other hosts, but not from the same one in the clear. XRootD can put them in the URL.
-	target, _ := url.PathUnescape(req.URL.String())
-	for _, header := range []string{"Authorization", "X-Amz-Security-Token"} {
-		req.Header.Del(header)
-		if secret := strings.TrimPrefix(via[0].Header.Get(header), "Bearer "); secret != "" && strings.Contains(target+req.URL.RawQuery, secret) {
-			return errors.New("it redirects to plain HTTP with the archive's token in the URL")
-		}
-	}
-	return nil
-}
-
-// url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
-func (s *server) url(name string) *url.URL {
-	u := s.base
-	u.Path = strings.TrimSuffix(u.Path, "/") + "/"
-	if path.Clean(name) != "." {
-		u.Path += name
-	}
-	u.RawPath = strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(u.Path))
-	return &u
-}
+func (s *server) url(name string) *url.URL { return remote.Below(s.base, name) }
 
 func (s *server) do(ctx context.Context, method string, u *url.URL, header http.Header, content io.Reader) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, u.String(), content)
@@ -112,7 +70,7 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	watchdog.Pause()
 	body := resp.Body
 	resp.Body = readCloser{watchdog.Reader(body), closerFunc(func() error { defer cancel(nil); return body.Close() })}
-	if isXRootD(resp) {
+	if remote.IsXRootD(resp) {
 		s.xrootd.Store(true)
 	}
 	if s.xrootd.Load() && strings.Contains(u.Path, "?") {
@@ -127,7 +85,7 @@ type keepPath struct{ http.RoundTripper }
 
 func (k keepPath) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := k.RoundTripper.RoundTrip(req)
-	if err != nil || !isXRootD(resp) || !strings.ContainsFunc(req.URL.Path, func(r rune) bool { return r == '%' || unicode.IsControl(r) }) {
+	if err != nil || !remote.IsXRootD(resp) || !strings.ContainsFunc(req.URL.Path, func(r rune) bool { return r == '%' || unicode.IsControl(r) }) {
 		return resp, err
 	}
 	target, query, _ := strings.Cut(resp.Header.Get("Location"), "?")
@@ -140,10 +98,6 @@ func (k keepPath) RoundTrip(req *http.Request) (*http.Response, error) {
 type closerFunc func() error
 
 func (f closerFunc) Close() error { return f() }
-
-func isXRootD(resp *http.Response) bool {
-	return strings.HasPrefix(strings.ToLower(resp.Header.Get("Server")), "xrootd")
-}
 
 func questionMark(name string) error {
 	return fmt.Errorf("%q %w: %w; rename it", name, ErrInvalid, errQuestionMark)

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"path"
 	"strings"
+
+	"example.org/tess/internal/data/remote"
 )
 
 // checkNotPage fails if an answer is a login or maintenance page in place of the file. Such a page is given for any
@@ -15,7 +17,7 @@ func (s *server) checkNotPage(ctx context.Context, name string, resp *http.Respo
 	kind := mediaType(resp)
 	renamed := path.Base(resp.Request.URL.Path) != path.Base(s.url(name).Path)
 	textual := strings.HasPrefix(kind, "text/") || strings.HasSuffix(kind, "json") || strings.HasSuffix(kind, "xml")
-	if resp.StatusCode/100 != 2 || isXRootD(resp) || !renamed && !textual {
+	if resp.StatusCode/100 != 2 || remote.IsXRootD(resp) || !renamed && !textual {
 		return nil
 	}
 	page := fmt.Errorf("%s answers for %q with a page that is not that file, such as one for logging in", s.base.Host, name)

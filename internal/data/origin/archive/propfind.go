@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.org/tess/internal/data/remote"
 )
 
 const propfind = `<?xml version="1.0"?><propfind xmlns="DAV:"><prop><resourcetype/><getcontentlength/><getetag/><getlastmodified/></prop></propfind>`
@@ -57,11 +59,11 @@ func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davLi
 	case code/100 == 3 && !strings.HasSuffix(u.Path, "/"):
 		return s.propfind(ctx, name, s.url(name+"/"))
 	case code == http.StatusNotFound && referralOf(resp) != nil:
-		return davListing{referral: referralOf(resp), at: resp.Request.URL, xrootd: isXRootD(resp)}, s.refusal(name, resp)
+		return davListing{referral: referralOf(resp), at: resp.Request.URL, xrootd: remote.IsXRootD(resp)}, s.refusal(name, resp)
 	case code == http.StatusNotFound, code == http.StatusTooManyRequests, code/100 == 5 && code != http.StatusNotImplemented:
 		return l, s.refusal(name, resp)
 	default:
-		return l, unlisted{fmt.Errorf("%s answers %q when asked to list it", s.base.Host, resp.Status), code, isXRootD(resp)}
+		return l, unlisted{fmt.Errorf("%s answers %q when asked to list it", s.base.Host, resp.Status), code, remote.IsXRootD(resp)}
 	}
 	var answer struct {
 		XMLName xml.Name   `xml:"multistatus"`
@@ -75,7 +77,7 @@ func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davLi
 	}
 	l.referral, l.at = referralOf(resp), resp.Request.URL
 	// A proxy may have put its own name in the header.
-	l.xrootd = isXRootD(resp) || slices.ContainsFunc(answer.Entries, func(e davEntry) bool { return e.Namespace == "LCGDM:" && len(e.IsFolder) > 0 })
+	l.xrootd = remote.IsXRootD(resp) || slices.ContainsFunc(answer.Entries, func(e davEntry) bool { return e.Namespace == "LCGDM:" && len(e.IsFolder) > 0 })
 	if l.xrootd {
 		s.xrootd.Store(true)
 	}

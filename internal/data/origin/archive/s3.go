@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
@@ -9,45 +8,27 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
-	"time"
 
-	"github.com/aws/aws-sdk-go-v2/aws"
-	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"example.org/tess/internal/data/remote"
 )
-
-// emptyPayload is the SHA-256 of a request with no body.
-const emptyPayload = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
 // s3 is a bucket, addressed by path. It looks for no credentials but those in its configuration.
 type s3 struct {
 	*server
-	bucket string
-	prefix string // empty, or ends in "/"
+	bucket remote.Bucket
 }
 
 func openS3(base *url.URL, cfg Config) (backend, error) {
-	region := cmp.Or(base.Query().Get("region"), "us-east-1")
-	base.Scheme, base.RawQuery = strings.TrimPrefix(base.Scheme, "s3+"), ""
-	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(strings.TrimSuffix(base.Path, "/")+"/", "/"), "/")
-	if bucket == "" {
-		return nil, errors.New("the archive's URL names no bucket; write s3+https://HOST/BUCKET/PREFIX")
+	bucket, err := remote.ParseBucket(*base)
+	if err != nil {
+		return nil, err
 	}
-	s, err := newServer(base, cfg)
-	if err != nil || cfg.Credentials == "" {
-		return s3{s, bucket, prefix}, err
+	s, err := newServer(&bucket.Base, cfg)
+	if err != nil {
+		return nil, err
 	}
-	s.authorize = func(req *http.Request) error {
-		words, err := readWords(cfg.Credentials, 2, 3, "an access key and a secret key, and may add a session token")
-		if err != nil {
-			return err
-		}
-		keys := aws.Credentials{AccessKeyID: words[0], SecretAccessKey: words[1], SessionToken: strings.Join(words[2:], "")}
-		req.Header.Set("X-Amz-Content-Sha256", emptyPayload)
-		// A signer remembers keys by access key alone, and would go on using a secret that has been corrected.
-		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
-		return signer.SignHTTP(req.Context(), keys, req, emptyPayload, "s3", region, time.Now())
-	}
-	return s3{s, bucket, prefix}, s.authorize(&http.Request{URL: s.url("."), Header: http.Header{}})
+	s.authorize = func(req *http.Request) error { return bucket.Sign(req, cfg.Credentials) }
+	return s3{s, bucket}, s.authorize(&http.Request{URL: s.url("."), Header: http.Header{}})
 }
 
 type s3Page struct {
@@ -63,7 +44,7 @@ type s3Page struct {
 }
 
 func (s s3) List(ctx context.Context, name string, found func(Entry) error) error {
-	folder, file, noFile := s.prefix, Entry{}, missing(name)
+	folder, file, noFile := s.bucket.Prefix, Entry{}, missing(name)
 	if name != "." {
 		folder += name + "/"
 		file, _, noFile = s.head(ctx, name)
@@ -92,7 +73,7 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 			if strings.HasSuffix(object.Key, "/") && object.Size == 0 { // stands for a folder
 				continue
 			}
-			child := strings.TrimPrefix(object.Key, s.prefix)
+			child := strings.TrimPrefix(object.Key, s.bucket.Prefix)
 			if cleaned, _ := Clean(child); cleaned != child || !strings.HasPrefix(object.Key, folder) {
 				return fmt.Errorf("key %q %w: it is not a plain path under %q", object.Key, ErrInvalid, folder)
 			}
@@ -126,13 +107,13 @@ func (s s3) entries(ctx context.Context, folder string) (map[string]bool, error)
 	if folder != "." {
 		return nil, missing(folder)
 	}
-	page, err := s.page(ctx, folder, url.Values{"list-type": {"2"}, "prefix": {s.prefix}, "max-keys": {"2"}})
+	page, err := s.page(ctx, folder, url.Values{"list-type": {"2"}, "prefix": {s.bucket.Prefix}, "max-keys": {"2"}})
 	if errors.Is(err, errForbidden) {
 		return nil, errUnlisted
 	}
 	keys := map[string]bool{}
 	for _, object := range page.Contents {
-		if object.Key != s.prefix {
+		if object.Key != s.bucket.Prefix {
 			keys["/"+object.Key] = true // never a name that was looked for
 		}
 	}
@@ -140,9 +121,7 @@ func (s s3) entries(ctx context.Context, folder string) (map[string]bool, error)
 }
 
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {
-	u := s.base
-	u.Path, u.RawPath, u.RawQuery = "/"+s.bucket, "", strings.ReplaceAll(query.Encode(), "+", "%20")
-	resp, err := s.do(ctx, http.MethodGet, &u, nil, nil)
+	resp, err := s.do(ctx, http.MethodGet, s.bucket.Query(query), nil, nil)
 	if err != nil {
 		return page, err
 	}

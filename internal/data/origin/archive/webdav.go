@@ -10,12 +10,11 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"unicode"
 
-	"example.org/tess/internal/syntax/textfile"
+	"example.org/tess/internal/data/remote"
 )
 
 const maxDepth = 64 // past this, the server is following a loop of symlinks
@@ -41,37 +40,13 @@ func openWebDAV(base *url.URL, cfg Config) (_ backend, err error) {
 	if d.server, err = newServer(base, cfg); err != nil {
 		return nil, err
 	}
-	d.authorize = func(req *http.Request) error {
-		token, err := d.token()
-		if token != "" {
-			req.Header.Set("Authorization", "Bearer "+token)
-		}
-		return err
-	}
+	d.authorize = func(req *http.Request) error { return remote.SetToken(req, d.credentials) }
 	d.xroot = &xrootClient{transport: d.transport, secure: base.Scheme == "https", token: d.token, idle: map[string][]*xrootSession{}}
 	_, err = d.token()
 	return d, err
 }
 
-func (d webDAV) token() (string, error) {
-	if d.credentials == "" {
-		return "", nil
-	}
-	words, err := readWords(d.credentials, 1, 1, "one bearer token")
-	return strings.Join(words, ""), err
-}
-
-func readWords(file string, least, most int, what string) ([]string, error) {
-	text, err := textfile.Read(file)
-	if err != nil {
-		return nil, err
-	}
-	words := strings.Fields(string(text))
-	if len(words) < least || len(words) > most {
-		return nil, fmt.Errorf("%s must hold %s", file, what)
-	}
-	return words, nil
-}
+func (d webDAV) token() (string, error) { return remote.Token(d.credentials) }
 
 func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) error {
 	top, err := d.propfind(ctx, name, d.url(name))
@@ -128,13 +103,7 @@ func (d webDAV) Adler32(ctx context.Context, name string) (*uint32, error) {
 	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusUnauthorized || code > http.StatusNotImplemented {
 		return nil, d.refusal(name, resp)
 	}
-	for digest := range strings.SplitSeq(strings.ToLower(resp.Header.Get("Digest")), ",") {
-		digits, named := strings.CutPrefix(strings.TrimSpace(digest), "adler32=")
-		if sum, err := strconv.ParseUint(digits, 16, 32); named && err == nil && resp.StatusCode == http.StatusOK {
-			return new(uint32(sum)), nil
-		}
-	}
-	return nil, nil
+	return remote.Adler32(resp), nil
 }
 
 // plainFile asks about a file by HEAD. Some servers answer that for a folder too, but none gives a part of one.
