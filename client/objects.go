@@ -111,7 +111,7 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 	}
 	for _, f := range manifest.Files {
 		if picked(patterns, f.Name) {
-			outputs = append(outputs, Output{f.Name, f.Size, f.Hash.String()})
+			outputs = append(outputs, Output{Name: f.Name, Size: f.Size, BLAKE3: f.Hash.String()})
 		}
 	}
 	return outputs, nil
