@@ -1,0 +1,119 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+)
+
+// The states of a delivery.
+const (
+	DeliveryCopying = "copying"
+	DeliveryWaiting = "waiting"
+	DeliveryDone    = "done"
+	DeliveryStopped = "stopped"
+)
+
+// DeliverPath is a store's route for a DeliveryOrder, which comes with its length before it. The answer is a DeliveryResult.
+const DeliverPath = "/v1/deliver"
+
+const maxTransfers = 256
+
+// Destination returns the one of that name, or nil.
+func (d *Directory) Destination(name string) *Destination {
+	for _, destination := range d.GetLayout().GetDestinations() {
+		if destination.GetName() == name {
+			return destination
+		}
+	}
+	return nil
+}
+
+// Location parses the destination's URL. That of a folder has only a path.
+func (d *Destination) Location() (*url.URL, error) {
+	if path.IsAbs(d.GetUrl()) {
+		return &url.URL{Path: d.GetUrl()}, nil
+	}
+	u, err := url.Parse(d.GetUrl())
+	switch {
+	case err != nil || u.Host == "" || !slices.Contains([]string{"http", "https", "s3+http", "s3+https"}, u.Scheme):
+		return nil, errors.New("its url must be a folder's full path, http(s)://HOST/PATH (XRootD speaks that too) or s3+https://HOST/BUCKET/PREFIX")
+	case u.User != nil:
+		return nil, errors.New("its url must have no password in it: name a file as its credentials")
+	case strings.HasPrefix(u.Scheme, "s3+") && strings.Trim(u.Path, "/") == "":
+		return nil, errors.New("its url names no bucket: write s3+https://HOST/BUCKET/PREFIX")
+	}
+	return u, nil
+}
+
+// UserFolders is the folder that has one for each user.
+func (d *Destination) UserFolders() string { return cmp.Or(strings.Trim(d.GetUsers(), "/"), "user") }
+
+// GroupFolders is the folder that has one for each group.
+func (d *Destination) GroupFolders() string { return cmp.Or(strings.Trim(d.GetGroups(), "/"), "group") }
+
+// ReachedBy reports whether a store may use the destination.
+func (d *Destination) ReachedBy(store string) bool {
+	return len(d.GetStores()) == 0 || slices.Contains(d.GetStores(), store)
+}
+
+// Turns is how many transfers to the destination a store has under way.
+func (d *Destination) Turns() int { return int(cmp.Or(d.GetTransfers(), 8)) }
+
+// CheckDestination refuses one that the grid could not use, or at which a user's folder could be a group's.
+func (d *Directory) CheckDestination(to *Destination) error {
+	_, err := to.Location()
+	users, groups := to.UserFolders(), to.GroupFolders()
+	switch {
+	case err != nil:
+	case !fs.ValidPath(users+"/"+groups) || strings.HasPrefix(users+"/", groups+"/") || strings.HasPrefix(groups+"/", users+"/"):
+		err = errors.New("users and groups must be two folders below its top, neither within the other")
+	case to.GetRegion() != "" && d.Region(to.GetRegion()) == nil:
+		err = fmt.Errorf("it is in region %q, which is not listed", to.GetRegion())
+	case to.GetTransfers() > maxTransfers:
+		err = fmt.Errorf("a store may have at most %d transfers to it", maxTransfers)
+	case !path.IsAbs(cmp.Or(to.GetCredentials(), "/")) || !path.IsAbs(cmp.Or(to.GetCa(), "/")):
+		err = errors.New("credentials and ca are the full paths of files on the stores' machines")
+	}
+	if err != nil {
+		return fmt.Errorf("destination %s: %w", to.GetName(), err)
+	}
+	return nil
+}
+
+// Copying reports whether a delivery of the task has work to do now.
+func (s *TaskStatus) Copying() bool {
+	return slices.ContainsFunc(s.GetDeliveries(), func(d *DeliveryStatus) bool { return d.GetState() == DeliveryCopying })
+}
+
+// Describe says in a sentence, with no full stop, how far the delivery of a task is.
+func (d *DeliveryStatus) Describe(task uint64) string {
+	jobs := fmt.Sprintf("%d jobs", d.GetDelivered())
+	if d.GetDelivered() == 1 {
+		jobs = "1 job"
+	}
+	switch {
+	case d.GetState() == DeliveryStopped:
+		return fmt.Sprintf("delivery to %s has stopped after %s: %s; `tess export %d %[1]s` goes on, or with --cancel gives it up", d.GetTo(), jobs, d.GetReason(), task)
+	case d.GetReason() != "":
+		return fmt.Sprintf("delivery to %s is delayed after %s: %s", d.GetTo(), jobs, d.GetReason())
+	case d.GetState() == DeliveryDone:
+		return fmt.Sprintf("%s delivered to %s", jobs, d.GetTo())
+	}
+	return fmt.Sprintf("%s delivered to %s so far", jobs, d.GetTo())
+}
+
+// Delivery returns that of the task to NAME:/PATH, or nil.
+func (s *TaskStatus) Delivery(to string) *DeliveryStatus {
+	for _, d := range s.GetDeliveries() {
+		if d.GetTo() == to {
+			return d
+		}
+	}
+	return nil
+}

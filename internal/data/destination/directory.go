@@ -1,0 +1,182 @@
+package destination
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+// A directory is a destination on this machine. Users may be able to write there too, so no link below its top is followed:
+// one could lead into another's folder, which os.Root would allow.
+type directory string
+
+// open returns a folder, which it makes if asked to. It never makes the top, which may be a disk that is not mounted.
+func (d directory) open(folder string, create bool) (*os.File, error) {
+	dir, err := os.OpenFile(string(d), os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, errors.New(err.Error()) // it says nothing of any file
+	}
+	if folder == "." {
+		return dir, nil
+	}
+	walked := ""
+	for name := range strings.SplitSeq(folder, "/") {
+		walked = path.Join(walked, name)
+		next, err := openIn(dir, walked, unix.O_DIRECTORY, 0)
+		if create && errors.Is(err, fs.ErrNotExist) {
+			if err = failure("make", walked, unix.Mkdirat(fd(dir), name, 0o777)); err == nil || errors.Is(err, fs.ErrExist) {
+				next, err = openIn(dir, walked, unix.O_DIRECTORY, 0)
+			}
+		}
+		dir.Close()
+		if err != nil {
+			return nil, err
+		}
+		dir = next
+	}
+	return dir, nil
+}
+
+func fd(f *os.File) int { return int(f.Fd()) }
+
+// openIn opens the last element of name.
+func openIn(dir *os.File, name string, flags int, mode uint32) (*os.File, error) {
+	n, err := unix.Openat(fd(dir), path.Base(name), flags|unix.O_NOFOLLOW|unix.O_CLOEXEC, mode)
+	if err != nil {
+		return nil, failure("open", name, err)
+	}
+	return os.NewFile(uintptr(n), name), nil
+}
+
+func failure(op, name string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, unix.ELOOP), errors.Is(err, unix.ENOTDIR):
+		return fmt.Errorf("a link or another file is at %q, and %w or followed", name, ErrTaken)
+	case errors.Is(err, unix.ENAMETOOLONG):
+		return fmt.Errorf("%q: %w, which is too long", name, ErrName)
+	}
+	return &fs.PathError{Op: op, Path: name, Err: err}
+}
+
+func (d directory) read(_ context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
+	dir, err := d.open(path.Dir(name), false)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer dir.Close()
+	f, err := openIn(dir, name, unix.O_NONBLOCK, 0) // or a named pipe would hang it
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = fmt.Errorf("something that is no file is at %q, and %w", name, ErrTaken)
+	} else if err == nil && fresh && info.Size() > 0 {
+		err = parcel.Sync(f)
+		uncache(f)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, f.Close())
+	}
+	return readCloser{io.NewSectionReader(f, offset, info.Size()-offset), f}, info.Size() - offset, nil
+}
+
+func (d directory) write(ctx context.Context, w write) error {
+	parts, err := d.open(path.Dir(w.part), true)
+	if err != nil {
+		return err
+	}
+	defer parts.Close()
+	part := path.Base(w.part)
+	defer func() { _ = unix.Unlinkat(fd(parts), part, 0) }() // or else tidy does
+	if err := fill(ctx, parts, w); err != nil {
+		return err
+	}
+	if err := w.readBack(ctx); err != nil {
+		return err
+	}
+	dir, err := d.open(path.Dir(w.name), true)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	if w.mayReplace == nil { // unlike a rename, a link fails if the name is taken, on NFS too
+		return failure("link", w.name, unix.Linkat(fd(parts), part, fd(dir), path.Base(w.name), 0))
+	}
+	if err := w.mayReplace(); err != nil {
+		return err
+	}
+	return failure("rename to", w.name, unix.Renameat(fd(parts), part, fd(dir), path.Base(w.name)))
+}
+
+func fill(ctx context.Context, parts *os.File, w write) error {
+	mode := uint32(0o666)
+	if w.Executable {
+		mode = 0o777
+	}
+	source, err := w.source(ctx)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	f, err := openIn(parts, w.part, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, mode)
+	if err != nil {
+		return err
+	}
+	if err = pour(f, source, w.Size); err == nil && w.Size > 0 {
+		err = parcel.Sync(f)
+	}
+	return errors.Join(err, f.Close())
+}
+
+func (d directory) flush(folders []string) error {
+	var group errgroup.Group
+	group.SetLimit(16)
+	for _, folder := range folders {
+		group.Go(func() error {
+			dir, err := d.open(folder, false)
+			if err != nil {
+				return err
+			}
+			return errors.Join(parcel.Sync(dir), dir.Close())
+		})
+	}
+	return group.Wait()
+}
+
+func (d directory) tidy(_ context.Context, folder string) error {
+	dir, err := d.open(folder, false)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	parts, err := openIn(dir, partsFolder, unix.O_DIRECTORY, 0)
+	if err != nil {
+		return unlessGone(err)
+	}
+	defer parts.Close()
+	names, err := parts.Readdirnames(0)
+	for _, name := range names {
+		err = errors.Join(err, unlessGone(failure("remove", name, unix.Unlinkat(fd(parts), name, 0))))
+	}
+	return errors.Join(err, unlessGone(failure("remove", partsFolder, unix.Unlinkat(fd(dir), partsFolder, unix.AT_REMOVEDIR))))
+}
+
+func unlessGone(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

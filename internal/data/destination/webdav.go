@@ -1,0 +1,202 @@
+package destination
+
+import (
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"hash"
+	"hash/adler32"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
+	"time"
+	"unicode"
+
+	"example.org/tess/internal/data/remote"
+)
+
+const (
+	// A file of up to this size is cheaper to send twice, or to read back, than to ask a question about.
+	smallFile        = 64 << 10
+	continuePatience = 10 * time.Second
+	checksumPatience = time.Minute
+)
+
+// webDAV puts a file under a part's name, verifies it, and moves it.
+type webDAV struct {
+	server
+	// What it has been seen to be or do. A folder's mark is read before anything goes there.
+	xrootd, redirects, takesFiles atomic.Bool
+}
+
+func newWebDAV(client *http.Client, base url.URL, credentials string) *webDAV {
+	d := &webDAV{}
+	d.server = server{client, base, func(req *http.Request) error { return remote.SetToken(req, credentials) }, func(resp *http.Response) {
+		if resp.Request.Response != nil {
+			d.redirects.Store(true)
+		} else if resp.Request.Method == http.MethodPut && resp.StatusCode/100 == 2 {
+			d.takesFiles.Store(true)
+		}
+		if remote.IsXRootD(resp) {
+			d.xrootd.Store(true)
+		}
+	}}
+	return d
+}
+
+// checkName refuses what a server might take for another name, even one in another's folder.
+func (d *webDAV) checkName(name string) error {
+	if strings.Contains(name, `\`) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%q: %w, which has a backslash or a control character", name, ErrName)
+	}
+	if d.xrootd.Load() && (strings.ContainsAny(name, "?%") || name[len(name)-1] <= ' ' || name[len(name)-1] > '~') {
+		return fmt.Errorf("%q: %w, since XRootD misreads ? and %%, and a last character that is a space or not ASCII", name, ErrName)
+	}
+	if d.xrootd.Load() && d.redirects.Load() && strings.Contains(name, " ") {
+		return fmt.Errorf("%q: %w, since an XRootD manager loses track of a file that is renamed to one with a space", name, ErrName)
+	}
+	return nil
+}
+
+func (d *webDAV) read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
+	if err := d.checkName(name); err != nil {
+		return nil, 0, err
+	}
+	return d.server.read(ctx, name, offset, fresh)
+}
+
+func (d *webDAV) write(ctx context.Context, w write) (err error) {
+	if err := d.checkName(w.name); err != nil {
+		return err
+	}
+	defer func() {
+		if err != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), continuePatience)
+			defer cancel()
+			_ = d.remove(ctx, w.part) // or else tidy does
+		}
+	}()
+	var sum atomic.Uint32
+	put := request{method: http.MethodPut, url: d.url(w.part), size: w.Size, body: func() (io.ReadCloser, error) {
+		source, err := w.source(ctx)
+		return readCloser{io.TeeReader(source, summer{adler32.New(), &sum}), source}, err
+	}}
+	// To keep a connection, Go sends the body after a redirect too, and an XRootD manager reads that as the next request.
+	if w.Size > 0 && (d.redirects.Load() || !d.takesFiles.Load()) {
+		put.header, put.close = http.Header{"Expect": {"100-continue"}}, true
+	}
+	if err := d.within(ctx, path.Dir(w.part), put); err != nil {
+		return err
+	}
+	if err := d.verify(ctx, w, sum.Load()); err != nil {
+		return err
+	}
+	return d.move(ctx, w)
+}
+
+// A summer publishes the checksum of what has been written to it. The transport writes from a goroutine of its own.
+type summer struct {
+	hash.Hash32
+	sum *atomic.Uint32
+}
+
+func (s summer) Write(p []byte) (int, error) {
+	defer func() { s.sum.Store(s.Sum32()) }()
+	return s.Hash32.Write(p)
+}
+
+// within makes a request that needs a folder, and makes the folder if it is refused. Servers do not agree on the status for a missing one.
+func (d *webDAV) within(ctx context.Context, folder string, r request) error {
+	_, err := d.call(ctx, r)
+	if code := status(err); code == 0 || code == http.StatusMethodNotAllowed || errors.Is(err, fs.ErrExist) || folder == "." {
+		return err
+	}
+	d.makeFolder(ctx, folder)
+	_, err = d.call(ctx, r)
+	return err
+}
+
+// makeFolder leaves it to the next request to fail, since the folder may be there already.
+func (d *webDAV) makeFolder(ctx context.Context, folder string) {
+	_ = d.within(ctx, path.Dir(folder), request{method: "MKCOL", url: d.url(folder + "/")})
+}
+
+// verify takes the server's own checksum, so that the bytes cross the link once. If it has none, it reads them back.
+func (d *webDAV) verify(ctx context.Context, w write, sent uint32) error {
+	if w.Size > smallFile {
+		ask, cancel := context.WithTimeout(ctx, checksumPatience)
+		defer cancel()
+		if found, err := d.call(ask, request{method: http.MethodHead, url: d.url(w.part), header: http.Header{"Want-Digest": {"adler32"}}}); err == nil {
+			if kept := remote.Adler32(found.Response); kept != nil && *kept == sent && found.ContentLength == w.Size {
+				return nil
+			} else if kept != nil {
+				return w.spoilt()
+			}
+		}
+	}
+	return w.readBack(ctx)
+}
+
+func (d *webDAV) move(ctx context.Context, w write) error {
+	target := d.url(w.name)
+	move := request{method: "MOVE", url: d.url(w.part), header: http.Header{"Destination": {target.String()}, "Overwrite": {"F"}}}
+	if w.mayReplace != nil {
+		move.header.Set("Overwrite", "T")
+		if err := w.mayReplace(); err != nil {
+			return err
+		}
+		if _, err := d.call(ctx, request{method: http.MethodHead, url: move.url}); err != nil { // some servers delete the target before they miss the source
+			return err
+		}
+	}
+	if !d.xrootd.Load() {
+		return d.within(ctx, path.Dir(w.name), move)
+	}
+	// XRootD does not decode the header, and would make a missing folder that others cannot read.
+	move.header.Set("Destination", target.Scheme+"://"+target.Host+target.Path)
+	d.makeFolder(ctx, path.Dir(w.name))
+	if w.mayReplace == nil { // and it ignores Overwrite
+		if _, err := d.call(ctx, request{method: http.MethodHead, url: target}); err == nil {
+			return fs.ErrExist
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if _, err := d.call(ctx, move); err != nil {
+		return err
+	}
+	return d.confirm(ctx, w)
+}
+
+func (d *webDAV) remove(ctx context.Context, name string) error {
+	_, err := d.call(ctx, request{method: http.MethodDelete, url: d.url(name)})
+	return unlessGone(err)
+}
+
+// tidy removes the parts one by one, since XRootD deletes only an empty folder.
+func (d *webDAV) tidy(ctx context.Context, folder string) error {
+	parts := path.Join(folder, partsFolder) + "/"
+	found, err := d.call(ctx, request{method: "PROPFIND", url: d.url(parts), header: http.Header{"Depth": {"1"}}})
+	if err != nil {
+		return unlessGone(err)
+	}
+	var listing struct {
+		Links []string `xml:"response>href"`
+	}
+	if err := xml.Unmarshal(found.text, &listing); err != nil {
+		return fmt.Errorf("read the listing of %q: %w", parts, err)
+	}
+	for _, link := range listing.Links {
+		if name := path.Base(link); !strings.ContainsAny(name, "./") {
+			if err := d.remove(ctx, parts+name); err != nil {
+				return err
+			}
+		}
+	}
+	return d.remove(ctx, parts)
+}
