@@ -57,7 +57,9 @@ type bench struct {
 }
 
 // Parts lists what can be measured.
-func Parts() []string { return []string{"serve", "fill", "stage", "disk", "start", "crowd", "large"} }
+func Parts() []string {
+	return []string{"serve", "cost", "fill", "stage", "disk", "start", "crowd", "large"}
+}
 
 // Run measures the parts in turn, and reports each figure as soon as it has it.
 func Run(ctx context.Context, o Options, report func(Figure)) error {
@@ -70,7 +72,7 @@ func Run(ctx context.Context, o Options, report func(Figure)) error {
 	}
 	parts := map[string]func(*bench, context.Context) error{
 		"serve": (*bench).serve, "fill": (*bench).fill, "stage": (*bench).stage, "disk": (*bench).disk,
-		"start": (*bench).start, "crowd": (*bench).crowd, "large": (*bench).large,
+		"start": (*bench).start, "crowd": (*bench).crowd, "large": (*bench).large, "cost": (*bench).cost,
 	}
 	for _, name := range o.Parts {
 		if parts[name] == nil {

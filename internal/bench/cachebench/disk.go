@@ -158,6 +158,6 @@ func addFiles(ctx context.Context, dir string, capacity int64, files int) error 
 		if err := w.Prepare(); err != nil {
 			return err
 		}
-		return w.Put(tree.File, content.Block{Data: []byte(data)})
+		return errors.Join(w.Put(tree.File, content.Block{Data: []byte(data)}), w.Flush())
 	})
 }

@@ -35,7 +35,7 @@ type grid struct {
 	directory *api.Directory
 }
 
-// spec is the least grid that reads files: a matchmaker, an origin and caches.
+// spec is the least grid that reads files: a matchmaker, an origin, stores for the log, and caches.
 func (b *bench) spec(caches int, size int64) localgrid.Spec {
 	spec := localgrid.Spec{
 		Program: []string{b.Tess},
@@ -43,6 +43,8 @@ func (b *bench) spec(caches int, size int64) localgrid.Spec {
 		Nodes: []localgrid.Node{
 			{Name: "matchmaker", Role: "matchmaker"},
 			{Name: originName, Role: "origin", Args: []string{"--archive", b.archive()}},
+			{Name: "store-0", Role: "store", Site: "a"},
+			{Name: "store-1", Role: "store", Site: "b"},
 		},
 	}
 	for i := range caches {
@@ -54,7 +56,6 @@ func (b *bench) spec(caches int, size int64) localgrid.Spec {
 // withPilot adds what it takes to run jobs.
 func withPilot(spec localgrid.Spec, slots int) localgrid.Spec {
 	spec.Nodes = append(spec.Nodes,
-		localgrid.Node{Name: "store-0", Role: "store", Site: "a"}, localgrid.Node{Name: "store-1", Role: "store", Site: "b"},
 		localgrid.Node{Name: "relay", Role: "relay", Region: region},
 		localgrid.Node{Name: "pilot", Role: localgrid.Pilot, Region: region, Site: "s0", Args: []string{"--any-user", "--slots", strconv.Itoa(slots)}})
 	return spec

@@ -45,7 +45,7 @@ func (n *Night) claims(region scenario.Region) map[*scenario.File][]claim {
 					c.readS = j.startedOn(a, name) + restartLeases*n.start.LeaseS
 				}
 				for _, r := range n.archive.Reads(j.Job, n.files[name]) {
-					c.first, c.last = r.Offset/scenario.ChunkBytes, (r.Offset+r.Length-1)/scenario.ChunkBytes
+					c.first, c.last = r.Offset/blockBytes, (r.Offset+r.Length-1)/blockBytes
 					claims[n.files[name]] = append(claims[n.files[name]], c)
 				}
 			}
@@ -110,7 +110,7 @@ type Binding struct {
 }
 
 func newEviction(id blockID, bytes int64, before float64, again fetch, bindings []Binding) Eviction {
-	e := Eviction{File: id.file.Name, Offset: id.index * scenario.ChunkBytes, Bytes: bytes, AgainS: again.t, Lender: again.lender, Bindings: bindings}
+	e := Eviction{File: id.file.Name, Offset: id.index * blockBytes, Bytes: bytes, AgainS: again.t, Lender: again.lender, Bindings: bindings}
 	if !math.IsInf(before, -1) {
 		e.BeforeS = &before
 	}

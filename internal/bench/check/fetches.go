@@ -9,6 +9,8 @@ import (
 )
 
 const (
+	// blockBytes is the unit that P4 speaks of.
+	blockBytes = 16 << 10
 	// evictionAllowance is P4's own: 1.3 times distinct bytes where the cache is too small.
 	evictionAllowance = 0.3
 	// brokenAllowance covers transfers that broke with no fault injected, as when a
@@ -55,8 +57,8 @@ func (n *Night) checkFetches(r *Report) {
 	}
 	add := func(region string, f *scenario.File, at, end int64, t float64, lender string) {
 		for at < end {
-			id := blockID{f, at / scenario.ChunkBytes}
-			next := min(end, (id.index+1)*scenario.ChunkBytes)
+			id := blockID{f, at / blockBytes}
+			next := min(end, (id.index+1)*blockBytes)
 			blocks[region][id], at = append(blocks[region][id], fetch{t, next - at, lender}), next
 		}
 	}
@@ -97,7 +99,7 @@ type sums struct {
 // tally adds up the fetches that count.
 func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.File][]claim, counts func(fetch) bool) (s sums) {
 	for id, fetches := range blocks {
-		fresh, left, before := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes), slices.Clone(excuses), 0.0
+		fresh, left, before := min(blockBytes, id.file.Size-id.index*blockBytes), slices.Clone(excuses), 0.0
 		for _, f := range fetches {
 			if !counts(f) {
 				continue

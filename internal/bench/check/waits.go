@@ -31,9 +31,9 @@ func (n *Night) warmSince() map[string]map[*scenario.File][]float64 {
 			since[region] = map[*scenario.File][]float64{}
 		}
 		if since[region][f] == nil {
-			since[region][f] = slices.Repeat([]float64{math.Inf(1)}, int(f.Size/scenario.ChunkBytes)+1)
+			since[region][f] = slices.Repeat([]float64{math.Inf(1)}, int(f.Size/blockBytes)+1)
 		}
-		for i := offset / scenario.ChunkBytes; i*scenario.ChunkBytes < min(offset+length, f.Size); i++ {
+		for i := offset / blockBytes; i*blockBytes < min(offset+length, f.Size); i++ {
 			since[region][f][i] = t
 		}
 	}
@@ -79,7 +79,7 @@ func (n *Night) chances() map[string][]chance {
 					break
 				}
 				for _, r := range n.archive.Reads(j.Job, f) {
-					warm = max(warm, slices.Max(files[f][r.Offset/scenario.ChunkBytes:(r.Offset+r.Length-1)/scenario.ChunkBytes+1]))
+					warm = max(warm, slices.Max(files[f][r.Offset/blockBytes:(r.Offset+r.Length-1)/blockBytes+1]))
 				}
 			}
 			for _, span := range n.queued(j) {

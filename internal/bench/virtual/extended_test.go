@@ -153,7 +153,7 @@ func TestOneScarceThingSetsTheNight(t *testing.T) {
 		finishS, deliverS float64
 	}{
 		"nothing":           {change: func(*night) {}, finishS: 10},
-		"columns, by block": {change: columns, finishS: 100 * (50_000 + 65_535) / 50_000},
+		"columns, by block": {change: columns, finishS: 100 * (50_000 + 16_383) / 50_000},
 		"columns, by byte":  {change: columns, Options: Options{Product: Product{BlockBytes: 1}}, finishS: 100},
 		"columns that share blocks": {change: func(s *night) {
 			columns(s)
@@ -161,7 +161,7 @@ func TestOneScarceThingSetsTheNight(t *testing.T) {
 				j.Name, j.Task, j.Columns = j.Name+"b", "b", "other"
 				s.Jobs = append(s.Jobs, j)
 			}
-		}, finishS: 100 * (100_000 + 65_535) / 50_000},
+		}, finishS: 100 * (100_000 + 16_383) / 50_000},
 		"a day's work for the link": {change: func(s *night) {
 			columns(s)
 			s.ScoredFromS = 40

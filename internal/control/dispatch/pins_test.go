@@ -228,6 +228,9 @@ func TestABoundJobsBlocksOutlastAPinThatIsLate(t *testing.T) {
 			err := w.Prepare()
 			for i := first; i < first+count && err == nil; i++ {
 				err = w.Put(file, content.Block{Index: i, Proof: make([]byte, content.ProofLen(fileSize)), Data: make([]byte, content.BlockSize)})
+				if err == nil {
+					err = w.Flush()
+				}
 			}
 			w.Close()
 			missed += must(count, err)

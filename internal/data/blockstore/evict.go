@@ -130,7 +130,7 @@ func (s *Store) limit() int64 {
 }
 
 // payload is how many bytes of files fit in some space, beside their proofs and the segments' own charges.
-func payload(space int64) int64 { return space - space/32 }
+func payload(space int64) int64 { return space - space/24 }
 
 // Room is how many bytes of files fit in a store of the given capacity, beside so many that are reserved.
 func Room(capacity, reserved int64) int64 { return payload(usable(capacity) - reserved) }

@@ -180,19 +180,19 @@ func TestHeadroomSavesWritesTheWaitAndTakesNothingThatJobsWant(t *testing.T) {
 	s := open(t, t.TempDir(), 64<<20)
 	defer s.Close()
 	s.Consult(time.Hour)
-	must(t, s.Reserve(s.limit()-40*block))
+	must(t, s.Reserve(s.limit()-160*block))
 	for id := range uint64(200) {
 		if id < 35 {
 			s.Rank([]*api.Ranked{{File: id, Rank: api.Rank_RANK_WANTED}}, false)
 		} else if id == 100 {
 			for id := range uint64(35) {
-				if (testFile{id, block}).held(t, s) != 1 {
+				if (testFile{id, 4 * block}).held(t, s) != 4 {
 					t.Fatalf("file %d was wanted", id)
 				}
 			}
 			s.Rank(nil, true)
 		}
-		must(t, testFile{id, block}.fillAll(s))
+		must(t, testFile{id, 4 * block}.fillAll(s))
 		if id <= 100 || id%3 == 0 { // the leader's answers come late
 			changes(s, 100)
 			s.Settle(nil)
@@ -218,7 +218,7 @@ func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 		s.Consult(time.Hour)
 		files := make([]testFile, 24)
 		for i := range files {
-			files[i] = testFile{uint64(i), 1 + random.Int64N(12*block)}
+			files[i] = testFile{uint64(i), 1 + random.Int64N(48*block)}
 		}
 		warm, bound := map[uint64]bool{}, map[testFile]bool{}
 		var ids, parts, evicting, retained []uint64

@@ -16,18 +16,19 @@ import (
 
 // The index is a log of entries, each giving the layout of one segment:
 //
-//	version (2 bytes), blocks in a segment (2), extents (2), first block (4), file (8), size (8),
-//	nonce (8), hash (32), the extents (2 each), CRC-32 (4)
+//	version (2 bytes), blocks in a segment (2), half the body's length (2), first block (4), file (8), size (8),
+//	nonce (8), hash (32), the body, CRC-32 (4)
 //
-// An entry without extents drops the segment. Every entry stands alone, so damage loses only
+// The body is the number of wide places (4), and the extents (4 each).
+// An entry without one drops the segment. Every entry stands alone, so damage loses only
 // the entries that it touches. A store that closes with nothing on disk but what it lists ends the log by dropping a segment of file 0.
 const (
-	indexVersion = 0x7e02
+	indexVersion = 0x7e03
 	entryHeader  = 66
 	minLogBytes  = 64 << 10
 )
 
-func entryLen(extents int) int { return entryHeader + 2*extents + 4 }
+func entryLen(extents int) int { return entryHeader + 4*extents + 4 }
 
 type index struct {
 	store *Store
@@ -50,20 +51,21 @@ func (x *index) note(seg *segment) {
 }
 
 func (x *index) appendEntry(b []byte, seg *segment) []byte {
-	le, start, extents := binary.LittleEndian, len(b), seg.layout
-	if seg.dropped {
-		extents = nil
-	}
+	le, start := binary.LittleEndian, len(b)
 	b = le.AppendUint16(b, indexVersion)
 	b = le.AppendUint16(b, uint16(x.store.segmentBlocks))
-	b = le.AppendUint16(b, uint16(len(extents)))
-	b = le.AppendUint32(b, uint32(seg.start))
+	b = le.AppendUint16(b, 0)
+	b = le.AppendUint32(b, seg.start)
 	b = le.AppendUint64(b, seg.file.id)
 	b = le.AppendUint64(b, uint64(seg.file.Size))
 	b = le.AppendUint64(b, seg.nonce)
 	b = append(b, seg.file.Hash[:]...)
-	for _, e := range extents {
-		b = le.AppendUint16(b, uint16(e))
+	if !seg.dropped && len(seg.layout) > 0 {
+		b = le.AppendUint32(b, uint32(seg.wide))
+		for _, e := range seg.layout {
+			b = le.AppendUint32(b, uint32(e))
+		}
+		le.PutUint16(b[start+4:], uint16((len(b)-start-entryHeader)/2))
 	}
 	return le.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
 }
@@ -79,12 +81,12 @@ func (x *index) load() error {
 	le, r := binary.LittleEndian, bufio.NewReaderSize(in, 1<<20)
 	var skipped int64
 	for {
-		b, _ := r.Peek(entryLen(maxSegmentBlocks)) // an error ends the log as its end does
+		b, _ := r.Peek(entryLen(2 * maxSegmentBlocks)) // an error ends the log as its end does
 		if len(b) < entryLen(0) {
 			break
 		}
-		n := entryLen(int(le.Uint16(b[4:])))
-		if version := le.Uint16(b); version != indexVersion && version != firstIndexVersion && version != selectionsVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
+		n := entryLen(0) + 2*int(le.Uint16(b[4:]))
+		if version := le.Uint16(b); version != indexVersion && version != wideVersion && version != slotsVersion && version != selectionsVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
 			n = 1
 			skipped++
 		}
@@ -109,6 +111,10 @@ func (x *index) apply(b []byte) bool {
 		s.applySelections(id, nonce, body)
 		return true
 	}
+	version := le.Uint16(b)
+	if version != indexVersion {
+		segmentBlocks, first = segmentBlocks*content.WideBlocks, first*content.WideBlocks
+	}
 	// A store that has been resized keeps the segments that it began with, while they are small enough.
 	if len(s.files) == 0 && segmentBlocks > 0 && segmentBlocks <= min(2*s.segmentBlocks, maxSegmentBlocks) {
 		s.segmentBlocks = segmentBlocks
@@ -128,15 +134,16 @@ func (x *index) apply(b []byte) bool {
 	start := first / segmentBlocks * segmentBlocks
 	blocks := min(segmentBlocks, content.Blocks(known.Size)-start)
 	var l layout
-	if le.Uint16(b) == firstIndexVersion {
+	var wide int64
+	if version != indexVersion {
 		if seg != nil {
 			l = seg.layout
 		}
-		l = l.withSlots(blocks, first-start, body)
+		l, wide = wideLayout(version, l, blocks, first-start, body)
 	} else {
-		l = make(layout, len(body)/2)
+		wide, l = int64(le.Uint32(body)), make(layout, len(body)/4-1)
 		for i := range l {
-			l[i] = extent(le.Uint16(body[2*i:]))
+			l[i] = extent(le.Uint32(body[4+4*i:]))
 		}
 	}
 	if l == nil || !l.fits(blocks) {
@@ -147,6 +154,7 @@ func (x *index) apply(b []byte) bool {
 		seg = s.newSegment(f, start, nonce)
 		seg.unseen = true
 	}
+	seg.wide = int16(wide)
 	s.setLayout(seg, l)
 	return true
 }

@@ -14,15 +14,17 @@ func TestALayoutAgreesWithAPlainTable(t *testing.T) {
 		var l layout
 		places, held := map[int64]int64{}, map[int64]bool{}
 		for range 100 {
-			from, want := random.Int64N(maxSegmentBlocks), random.IntN(4) > 0
-			for block := from; block < min(from+random.Int64N(200), maxSegmentBlocks); block++ {
+			from, flags := random.Int64N(maxSegmentBlocks), extent(min(random.IntN(4), 1))*heldFlag
+			end := min(from+random.Int64N(800), maxSegmentBlocks)
+			for block := from; block < end; block++ {
 				if _, placed := places[block]; !placed {
-					places[block], l = int64(len(places)), l.add(newExtent(block, 1, false))
+					places[block], l = int64(len(places)), l.add(newExtent(block, 1, 0))
 				}
-				held[block], l = want, l.mark(block, want)
+				held[block] = flags != 0
 			}
+			l = l.mark(from, end-from, flags)
 		}
-		set := l.heldSet()
+		set := l.set(0, maxSegmentBlocks, extent.held)
 		for block := range int64(maxSegmentBlocks) {
 			_, got := l.find(block)
 			if want, placed := places[block]; placed && got != want || !placed && got != -1 || (set.next(block, block+1, true) == block) != held[block] {

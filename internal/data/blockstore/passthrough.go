@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // When nothing may be evicted, readers' blocks pass through memory. They are held like any others, so a crowd still shares
@@ -87,24 +88,25 @@ func (s *Store) admit(count int64) bool {
 }
 
 // add uses the room for one block that was admitted.
-func (p *passthrough) add(f *file, block int64, sealed []byte) {
+func (p *passthrough) add(f *file, block int64, record []byte) {
 	p.coming--
-	r := &passingRecord{passingBlock{f, block}, slices.Clone(sealed), time.Now().Add(unreadFor)}
+	r := &passingRecord{passingBlock{f, block}, slices.Clone(record), time.Now().Add(unreadFor)}
 	p.records[r.passingBlock], p.order = r, append(p.order, r)
 	f.passing++
 	p.idle.Reset(passthroughIdle)
 }
 
-// read fills buf with the records of as many blocks of [first, end) as follow each other here.
-func (p *passthrough) read(f *file, first, end int64, buf []byte) (records []byte, blocks int64) {
-	for records = buf[:0]; first+blocks < end; blocks++ {
-		r := p.find(f, first+blocks)
-		if r == nil || len(records)+len(r.sealed) > len(buf) {
+// read fills buf, which must fit them, with the records of as many blocks of [first, end) as follow each other here.
+func (p *passthrough) read(f *file, first, end int64, buf *sealed.Buffer) sealed.Records {
+	records := sealed.Records{First: first, End: first, Bytes: buf[:0]}
+	for ; records.End < end; records.End++ {
+		r := p.find(f, records.End)
+		if r == nil {
 			break
 		}
-		records, r.keepUntil = append(records, r.sealed...), time.Time{}
+		records.Bytes, r.keepUntil = append(records.Bytes, r.sealed...), time.Time{}
 	}
-	return records, blocks
+	return records
 }
 
 // lacks returns the first run of blocks in [from, end) that are not here.

@@ -12,62 +12,60 @@ import (
 )
 
 // Read fills buf with the checked records of as many blocks of [first, end) as are held,
-// lie together and fit; buf must fit one. It returns them and their number, which is 0 if first
-// is not held. A block that fails its check is no longer held.
-func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int64, err error) {
-	s, f := h.store, h.file
+// lie together and fit. There are none if first is not held. A block that fails its check is no longer held.
+func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, error) {
+	s, f, none := h.store, h.file, sealed.Records{First: first, End: first}
+	end = min(end, first-first%content.WideBlocks+sealed.BatchBlocks)
 	s.mu.Lock()
 	seg := f.segments[first/s.segmentBlocks]
 	if f.replaced {
 		s.mu.Unlock()
-		return nil, 0, ErrReplaced
+		return none, ErrReplaced
 	}
 	var place, count int64
 	if seg != nil {
 		place, count = seg.place(first)
 	}
 	if count == 0 {
-		records, blocks = s.passthrough.read(f, first, end, buf)
-		known := f.File
+		records, known := s.passthrough.read(f, first, end, buf), f.File
 		s.mu.Unlock()
-		if blocks > 0 {
+		if records.End > first {
 			h.deriveKey(known)
 		}
-		return records, blocks, nil
+		return records, nil
 	}
-	count = min(count, end-first, int64(len(buf))/stride(f.Size))
-	offset, known, writes := place*stride(f.Size), f.File, seg.writes
+	count = min(count, end-first)
+	from, to := seg.span(first, count, place)
+	known, writes, wide := f.File, seg.writes, place < int64(seg.wide)
 	seg.served = seg.served || first+count == seg.end()
 	s.enqueue(seg)
 	s.mu.Unlock()
 
 	if err := h.openSegment(seg); errors.Is(err, unix.ENOENT) {
 		s.discard(seg)
-		return nil, 0, nil
+		return none, nil
 	} else if err != nil {
-		return nil, 0, fmt.Errorf("open segment %s: %w", seg.name(), err)
+		return none, fmt.Errorf("open segment %s: %w", seg.name(), err)
 	}
-	n, err := unix.Pread(h.fd, buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset)
+	n, err := unix.Pread(h.fd, buf[:to-from], from)
 	if err != nil {
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
 		h.refused++
 		s.discard(seg)
-		return nil, 0, nil
+		return none, nil
 	}
 	h.deriveKey(known)
-	var good int64
-	for ; blocks < count; blocks++ {
-		end := good + recordLen(f.Size, first+blocks)
-		if end > int64(n) || !h.key.Intact(buf[good:end], first+blocks) {
-			h.garbled++
-			s.dropBlock(seg, first+blocks, writes)
-			h.closeSegment() // the name may lead to another file by the next read
-			break
-		}
-		good, h.refused, h.garbled = end, 0, 0
+	good := h.key.Intact(f.Size, sealed.Records{First: first, End: first + count, Bytes: buf[:n], Wide: wide})
+	if good.End > first {
+		h.refused, h.garbled = 0, 0
 	}
-	return buf[:good], blocks, nil
+	if good.End < first+count {
+		h.garbled++
+		s.dropBlock(seg, good.End, writes)
+		h.closeSegment() // the name may lead to another file by the next read
+	}
+	return good, nil
 }
 
 // Failures returns how many reads since the last good one the disk has refused, and how many it has answered with wrong bytes.
@@ -128,7 +126,7 @@ func (s *Store) dropBlock(seg *segment, block int64, writes uint32) {
 	if seg.dropped || seg.writes != writes || !seg.holds(block) {
 		return
 	}
-	s.setLayout(seg, seg.layout.mark(block-seg.first(), false))
+	s.setLayout(seg, seg.without(block))
 	s.damaged++
 	s.index.note(seg)
 	s.loseSelections(seg.file)

@@ -16,7 +16,7 @@ import (
 // BenchmarkLargeIndex starts a store on the index of many 2 GiB files, of which a share is held in scattered runs, and tells a
 // new leader of them while a reader takes the lock. No block is on disk. Run it with -benchtime 1x.
 func BenchmarkLargeIndex(b *testing.B) {
-	for _, c := range []struct{ terabytes, oneIn, runBlocks int64 }{{2, 10, 1}, {50, 1, 64}, {50, 10, 8}, {50, 10, 1}} {
+	for _, c := range []struct{ terabytes, oneIn, runBlocks int64 }{{2, 10, 1}, {50, 1, 64}, {50, 10, 32}, {50, 10, 4}} {
 		b.Run(fmt.Sprintf("%dTB/1-in-%d/runs-of-%d", c.terabytes, c.oneIn, c.runBlocks), func(b *testing.B) {
 			const size = 2 << 30
 			dir, files := b.TempDir(), c.terabytes*1e12*c.oneIn/size
@@ -36,7 +36,7 @@ func BenchmarkLargeIndex(b *testing.B) {
 					for at := int64(0); at+c.oneIn*c.runBlocks <= maxSegmentBlocks; at += c.oneIn * c.runBlocks {
 						from := at + random.Int64N(c.oneIn)*c.runBlocks
 						for i := range c.runBlocks {
-							layout = layout.add(newExtent(from+i, 1, true))
+							layout = layout.add(newExtent(from+i, 1, heldFlag))
 						}
 					}
 					s.setLayout(seg, layout)

@@ -12,10 +12,11 @@ type segment struct {
 	file *file
 	// nonce makes the name on disk unique, so removing an evicted segment cannot hit its successor.
 	nonce  uint64
-	start  int32 // its first block
-	blocks int16 // that belong in it
+	start  uint32 // its first block
+	blocks int16  // that belong in it
 
 	placed        int16 // places given out
+	wide          int16 // how many places at the start of its file are in wide records
 	layout        layout
 	held          int16
 	writers       int16
@@ -24,7 +25,7 @@ type segment struct {
 	served        bool   // its last block has been read since it was last written to
 	unseen        bool   // loaded from the index, and not yet found on disk
 	length        int32  // of the file on disk
-	writes        uint32 // counts blocks written
+	writes        uint32 // counts writes
 	prev, next    *segment
 }
 
@@ -37,6 +38,9 @@ func (g *segment) place(block int64) (place, held int64) {
 	i, place := g.layout.find(block - g.first())
 	if i >= 0 && g.layout[i].held() {
 		held = g.first() + g.layout[i].end() - block
+	}
+	if place < int64(g.wide) {
+		held = min(held, int64(g.wide)-place)
 	}
 	return place, held
 }
@@ -51,7 +55,7 @@ func (g *segment) lacks(from, end int64) (first, count int64) {
 	if g.full() {
 		return end, 0
 	}
-	held := g.layout.heldSet()
+	held := g.layout.set(from-g.first(), end-g.first(), extent.held)
 	offset := held.next(from-g.first(), end-g.first(), false)
 	return g.first() + offset, held.next(offset, end-g.first(), true) - offset
 }
@@ -65,11 +69,20 @@ func (g *segment) size() int64 { return g.charge(int64(g.length)) }
 
 // charge bounds what a segment of the given length costs on disk: its pages, its directory
 // entry, and its index entry three times (twice in the log, once in the log's replacement).
+// An entry of more than one extent for 128 KiB takes the rest from what usable leaves out.
 func (g *segment) charge(length int64) int64 {
-	return (length+diskPage-1)/diskPage*diskPage + 128 + 3*int64(entryLen(int(content.Blocks(length))))
+	return (length+diskPage-1)/diskPage*diskPage + 128 + 3*(int64(entryLen(0))+length/(32<<10))
 }
 
-// stride is the distance between places. Only a file's last block can be shorter.
-func stride(size int64) int64 { return recordLen(size, 0) }
-
-func recordLen(size, block int64) int64 { return int64(sealed.RecordLen(size, block)) }
+// span returns the range of g's file that has the records of count blocks from first, which lie together from place on.
+// Places are evenly spaced, though a file's last block can be shorter.
+func (g *segment) span(first, count, place int64) (from, to int64) {
+	const n = content.WideBlocks
+	size, wide, last := g.file.Size, int64(g.wide), first+count-1
+	stride, wideStride := int64(sealed.RecordLen(size, 0)), int64(sealed.WideRecordLen(size, 0))
+	if place < wide {
+		return place / n * wideStride, (place+count-1)/n*wideStride + int64(sealed.WideRecordLen(size, last/n*n))
+	}
+	from = wide/n*wideStride + (place-wide)*stride
+	return from, from + (count-1)*stride + int64(sealed.RecordLen(size, last))
+}

@@ -1,6 +1,6 @@
 // Package blockstore keeps verified blocks on one disk, within a size limit.
 //
-// A file is cut into segments of up to 1024 blocks. A segment is one file on disk and the
+// A file is cut into segments of up to 64 MiB. A segment is one file on disk and the
 // unit of eviction. Its blocks lie in the order in which they were asked for, so a file of
 // which a tenth was read takes a tenth of the room.
 //
@@ -29,7 +29,7 @@ import (
 const MinCapacity = 4 << 20
 
 const (
-	maxSegmentBlocks = 1024
+	maxSegmentBlocks = 64 << 20 / content.BlockSize
 	minSegments      = 16 // so that eviction frees a small share of a small store
 	diskPage         = 4096
 )
@@ -53,6 +53,7 @@ type Store struct {
 	// allocate claims disk space for a range of a file. Tests replace it to fill the disk.
 	allocate func(f *os.File, offset, length int64) error
 
+	buffers  sync.Pool // of sealed.Buffer
 	index    *index
 	changed  chan struct{}
 	stop     chan struct{}
@@ -118,6 +119,7 @@ func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		capacity:      capacity,
 		log:           log,
 		allocate:      allocate,
+		buffers:       sync.Pool{New: func() any { return new(sealed.Buffer) }},
 		changed:       make(chan struct{}, 1),
 		stop:          make(chan struct{}),
 		files:         map[uint64]*file{},

@@ -68,7 +68,9 @@ func (f testFile) fill(s *Store, from, end int64, need Need) error {
 		}
 		err = w.Prepare()
 		for from = first; from < first+count && err == nil; from++ {
-			err = w.Put(f.content(), f.block(from))
+			if err = w.Put(f.content(), f.block(from)); from%5 == 4 || from+1 == first+count {
+				err = errors.Join(err, w.Flush())
+			}
 		}
 		w.Close()
 		if err != nil {
@@ -84,19 +86,31 @@ func (f testFile) held(t *testing.T, s *Store) (held int64) {
 	t.Helper()
 	h := s.File(f.id, f.content())
 	defer h.Close()
-	buf, want := make([]byte, 3*sealed.MaxRecordLen), make([]byte, sealed.MaxRecordLen)
+	buf := new(sealed.Buffer)
 	for i, end := int64(0), content.Blocks(f.size); i < end; {
-		records, n, err := h.Read(i, end, buf)
+		got, err := h.Read(i, end, buf)
 		must(t, err)
-		for j := range n {
-			var ok bool
-			if records, ok = bytes.CutPrefix(records, h.Key().Cipher().Seal(want, f.block(i+j))); !ok {
-				t.Fatalf("file %d: block %d is wrong", f.id, i+j)
-			}
+		if !bytes.Equal(got.Bytes, f.records(h.Key(), i, got.End, got.Wide)) {
+			t.Fatalf("file %d: blocks %d to %d are wrong", f.id, i, got.End)
 		}
-		i, held = i+max(n, 1), held+n
+		i, held = max(got.End, i+1), held+got.End-i
 	}
 	return held
+}
+
+func (f testFile) records(key sealed.Key, first, end int64, wide bool) (records []byte) {
+	if wide && first < end {
+		first, end = content.Widen(f.size, first, end)
+	}
+	cipher, w := key.Cipher(f.content()), content.Wide{}
+	for i := first; i < end; i++ {
+		if !wide {
+			records = cipher.Seal(records, f.block(i))
+		} else if w.Add(f.size, f.block(i)) {
+			records = cipher.SealWide(records, w)
+		}
+	}
+	return records
 }
 
 func regularFiles(dir string) []string {
@@ -143,7 +157,7 @@ func TestRandomWorkWithPowerCuts(t *testing.T) {
 		random, dir := rand.New(rand.NewPCG(seed, 0)), t.TempDir()
 		files := make([]testFile, 16)
 		for i := range files {
-			files[i] = testFile{uint64(i + 1), 1 + random.Int64N(20*block)}
+			files[i] = testFile{uint64(i + 1), 1 + random.Int64N(80*block)}
 		}
 		for range 5 {
 			s := open(t, dir, capacity)
@@ -178,12 +192,12 @@ func TestRestartRestoresExactlyWhatWasHeld(t *testing.T) {
 	s := open(t, dir, 8<<20)
 	files := make([]testFile, 300)
 	for i := range files {
-		files[i] = testFile{uint64(i + 1), 1 + random.Int64N(3*block)}
+		files[i] = testFile{uint64(i + 1), 1 + random.Int64N(12*block)}
 	}
 	for range 2500 { // enough to rewrite the index several times
 		f := files[random.IntN(len(files))]
 		from := random.Int64N(content.Blocks(f.size))
-		must(t, f.fill(s, from, from+1, Urgent))
+		must(t, f.fill(s, from, min(from+4, content.Blocks(f.size)), Urgent))
 	}
 	before := map[testFile]int64{}
 	for _, f := range files {
@@ -283,14 +297,14 @@ func TestFullDiskShrinksTheStore(t *testing.T) {
 	}
 	refusals := 0
 	for id := range uint64(60) {
-		f := testFile{id, 8 * block}
+		f := testFile{id, 32 * block}
 		for err := f.fillAll(s); err != nil; err = f.fillAll(s) {
 			refusals++
 			if !errors.Is(err, ErrNoRoom) || refusals > 2 {
 				t.Fatalf("refusal %d: %v", refusals, err)
 			}
 		}
-		if f.held(t, s) != 8 {
+		if f.held(t, s) != 32 {
 			t.Fatalf("file %d was not kept", id)
 		}
 	}

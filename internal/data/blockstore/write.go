@@ -22,8 +22,10 @@ type Writer struct {
 	count    int64    // of a run that does, what has yet to come
 	from, to int64    // the range of the segment's file that holds the run
 	out      *os.File
-	buf      []byte
-	cipher   sealed.Cipher // made with buf
+	known    content.File
+	cipher   *sealed.Cipher // for known
+	buf      *sealed.Buffer // nil if nothing waits for Flush
+	sealed   sealed.Records // what does
 }
 
 // Place finds room for a run that Missing returned, without touching the disk. No other
@@ -51,14 +53,16 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	seg.served = false
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
 	w := &Writer{store: s, file: f, seg: seg, from: int64(seg.length)}
-	placed, grown := int64(seg.placed), slices.Clone(seg.layout)
-	for i := first; i < first+count; i++ {
-		place, _ := seg.place(i)
-		if place < 0 {
-			place, grown = placed, grown.add(newExtent(i-seg.first(), 1, false))
-			placed++
+	grown, end := seg.padded(), first+count-seg.first()
+	placed := grown.set(first-seg.first(), end, func(e extent) bool { return !e.void() })
+	for at := first - seg.first(); at < end; {
+		if next := placed.next(at, end, true); next > at {
+			grown = grown.add(newExtent(at, next-at, 0))
 		}
-		w.from, w.to = min(w.from, place*stride(f.Size)), max(w.to, place*stride(f.Size)+recordLen(f.Size, i))
+		i, place := grown.find(at)
+		n := min(end, grown[i].end()) - at
+		from, to := seg.span(seg.first()+at, n, place)
+		w.from, w.to, at = min(w.from, from), max(w.to, to), at+n
 	}
 	if err := s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.size(), need); err != nil {
 		w.release()
@@ -69,7 +73,7 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 }
 
 func (s *Store) newSegment(f *file, first int64, nonce uint64) *segment {
-	seg := &segment{file: f, start: int32(first), nonce: nonce, blocks: int16(min(s.segmentBlocks, content.Blocks(f.Size)-first))}
+	seg := &segment{file: f, start: uint32(first), nonce: nonce, blocks: int16(min(s.segmentBlocks, content.Blocks(f.Size)-first))}
 	f.segments[first/s.segmentBlocks] = seg
 	f.stored++
 	s.used += seg.charge(0)
@@ -87,8 +91,7 @@ func (s *Store) setLayout(seg *segment, l layout) {
 		}
 	}
 	if len(l) > 0 {
-		size := seg.file.Size
-		length := int64(seg.placed-1)*stride(size) + recordLen(size, seg.first()+l[len(l)-1].end()-1)
+		_, length := seg.span(seg.first()+l[len(l)-1].end()-1, 1, int64(seg.placed-1))
 		s.used += seg.charge(length) - seg.size()
 		seg.length = int32(length)
 	}
@@ -118,43 +121,67 @@ func allocate(f *os.File, offset, length int64) error {
 	return os.NewSyscallError("fallocate", err)
 }
 
-// Put stores a block of the run that has been verified against file. Readers see it at once.
+// Put seals the run's next block, which has been verified against file. Flush must follow within sealed.BatchBlocks blocks.
 func (w *Writer) Put(file content.File, b content.Block) error {
-	s, seg := w.store, w.seg
-	s.mu.Lock()
-	if w.file.Hash.IsZero() {
-		w.file.Hash = file.Hash
-	}
-	var place int64
-	if seg != nil {
-		place, _ = seg.place(b.Index)
-	}
-	known := w.file.Hash
-	s.mu.Unlock()
-	if known != file.Hash {
-		return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
+	if file != w.known {
+		s := w.store
+		s.mu.Lock()
+		if w.file.Hash.IsZero() {
+			w.file.Hash = file.Hash
+		}
+		known := w.file.Hash
+		s.mu.Unlock()
+		if known != file.Hash {
+			return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
+		}
+		w.known, w.cipher = file, sealed.FileKey(s.secret, file).Cipher(file)
 	}
 	if w.buf == nil {
-		w.buf, w.cipher = make([]byte, stride(file.Size)), sealed.FileKey(s.secret, file).Cipher()
+		w.buf = w.store.buffers.Get().(*sealed.Buffer)
+		w.sealed = sealed.Records{First: b.Index, Bytes: w.buf[:0]}
 	}
-	record := w.cipher.Seal(w.buf, b)
-	if seg == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		w.count--
-		s.passthrough.add(w.file, b.Index, record)
+	w.sealed.End, w.sealed.Bytes = b.Index+1, w.cipher.Seal(w.sealed.Bytes, b)
+	return nil
+}
+
+// Flush stores the blocks that have been put. Readers see them at once.
+func (w *Writer) Flush() (err error) {
+	if w.buf == nil {
 		return nil
 	}
-	if _, err := w.out.WriteAt(record, place*stride(file.Size)); err != nil {
-		return s.checkFull(err)
+	defer w.store.buffers.Put(w.buf)
+	for w.buf = nil; err == nil && w.sealed.First < w.sealed.End; {
+		err = w.write(&w.sealed)
 	}
+	return err
+}
+
+// write stores as many of r as lie together, and takes them off it.
+func (w *Writer) write(r *sealed.Records) error {
+	s, seg := w.store, w.seg
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seg.dropped {
+	if seg == nil {
+		length := sealed.RecordLen(w.file.Size, r.First)
+		s.passthrough.add(w.file, r.First, r.Bytes[:length])
+		w.count, r.First, r.Bytes = w.count-1, r.First+1, r.Bytes[length:]
+		return nil
+	}
+	i, place := seg.layout.find(r.First - seg.first())
+	count := min(r.End, seg.first()+seg.layout[i].end()) - r.First
+	from, to := seg.span(r.First, count, place)
+	s.mu.Unlock()
+	_, err := w.out.WriteAt(r.Bytes[:to-from], from)
+	err = s.checkFull(err)
+	s.mu.Lock()
+	if err != nil {
+		return err
+	} else if seg.dropped {
 		return ErrReplaced
 	}
-	s.setLayout(seg, seg.layout.mark(b.Index-seg.first(), true))
+	s.setLayout(seg, seg.layout.mark(r.First-seg.first(), count, heldFlag))
 	seg.writes++
+	r.First, r.Bytes = r.First+count, r.Bytes[to-from:]
 	return nil
 }
 

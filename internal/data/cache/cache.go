@@ -44,7 +44,6 @@ type Cache struct {
 	stager            *stager
 	demand            demand
 	counters          counters
-	long              sealed.LongReplies
 	buffers           sync.Pool
 	reads, writes     diskturns.Turns // apart, so that a crowd of readers does not idle the link
 
@@ -66,8 +65,10 @@ type Cache struct {
 	recalled atomic.Bool
 	bound    *boundFiles
 	// passed is when a run was last sent through memory; nil if none has been.
-	passed   atomic.Pointer[time.Time]
-	passes   passes
+	passed atomic.Pointer[time.Time]
+	passes passes
+	// wideOnly is when a server last refused part of a wide block; nil if none has.
+	wideOnly atomic.Pointer[time.Time]
 	relogged relogged
 
 	mu   sync.Mutex
@@ -96,7 +97,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
 		fitness: newFitness(), reads: diskturns.New(), writes: diskturns.New(),
 		peers:   sealed.NewClient(n.Dialer),
-		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
+		buffers: sync.Pool{New: func() any { return new(sealed.Buffer) }},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)

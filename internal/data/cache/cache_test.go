@@ -51,9 +51,26 @@ func TestSparseReadFetchesAndStoresOnlyItsBlocks(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if sent, stored := f.sent.Load(), r.caches["c0"].onDisk(); sent != 3*block || stored > 4*block {
+	if sent, stored := f.sent.Load(), r.caches["c0"].onDisk(); sent != 3*content.BlockSize || stored > 3*content.BlockSize+block {
 		t.Errorf("three blocks cost %d bytes at the origin and %d on disk", sent, stored)
 	}
+	r.read(f)
+	r.wantSent(0, f)
+}
+
+func TestAnOriginOfTheLastReleaseSendsEachBlockOnceToSparseReaders(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	r.origins[0].old.Store(true)
+	f := r.add(20*block + 5)
+	var readers sync.WaitGroup
+	for i := range 40 {
+		readers.Go(func() {
+			if err := r.try(t.Context(), r.client, f, i*block/2+5, 10); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	readers.Wait()
 	r.read(f)
 	r.wantSent(0, f)
 }
@@ -68,7 +85,7 @@ func (m *misses) Missed(bytes int64) { m.bytes += bytes }
 func TestReaderLearnsWhatItMissed(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 64<<20)
 	f := r.add(10 * block)
-	for _, read := range []struct{ offset, length, missed int64 }{{3*block + 1, 5, block}, {0, 10 * block, 9 * block}, {0, 10 * block, 0}} {
+	for _, read := range []struct{ offset, length, missed int64 }{{3*block + 1, 5, content.BlockSize}, {0, 10 * block, 10*block - content.BlockSize}, {0, 10 * block, 0}} {
 		m := &misses{Writer: io.Discard}
 		must(t, r.client.Copy(t.Context(), m, r.Matchmaker.Keys.Input(f.entry, 0), read.offset, read.length))
 		if m.bytes != read.missed {

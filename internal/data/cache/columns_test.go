@@ -59,7 +59,9 @@ func (r *region) wantOnly(f *file, s *api.Selection) (size int64) {
 	r.t.Helper()
 	ranges := rootfiletest.Locate(r.t, f.data, s)
 	for i := range content.Blocks(f.entry.GetSize()) {
-		if slices.ContainsFunc(ranges, func(part rootfile.Range) bool { return part.Offset < (i+1)*block && part.End > i*block }) {
+		if slices.ContainsFunc(ranges, func(part rootfile.Range) bool {
+			return part.Offset < (i+1)*content.BlockSize && part.End > i*content.BlockSize
+		}) {
 			size += int64(content.BlockLen(f.entry.GetSize(), i))
 		}
 	}
@@ -160,7 +162,7 @@ func TestColumnsAreStagedThroughBrokenTransfersAndAfterDamage(t *testing.T) {
 	other := columns("h")
 	p.orders <- byColumn(f, "", other)
 	waittest.Until(t, "only the columns that were ordered since the damage", p.hasColumns(f, other))
-	if r.readRanges(f, rootfiletest.Locate(t, f.data, s)); f.sent.Load() != size+block {
+	if r.readRanges(f, rootfiletest.Locate(t, f.data, s)); f.sent.Load() != size+content.BlockSize {
 		t.Errorf("origins sent %d bytes, for columns of %d and one damaged block", f.sent.Load(), size)
 	}
 }

@@ -27,7 +27,7 @@ func (c *Cache) serveEmpty(ctx context.Context, entry *api.File, reply *sealed.R
 		err := c.awaitReady(u, server, f, lastHope(entry, servers, i))
 		if err == nil {
 			reply.Begin(content.FileOf(entry), sealed.Key{}, 0)
-			return reply.Send(nil)
+			return reply.Send(sealed.Records{})
 		}
 		refused, reasons = refused && errors.Is(err, content.ErrUnavailable), append(reasons, fmt.Sprintf("origin %s: %v", server.GetName(), err))
 	}

@@ -40,11 +40,11 @@ func TestDamagedBlocksAreFetchedAgain(t *testing.T) {
 		do     func(stored, another []byte) []byte
 	}{
 		"flipped bit":      {1, func(b, _ []byte) []byte { b[len(b)/2+100] ^= 4; return b }},
-		"truncated":        {3, func(b, _ []byte) []byte { return b[:len(b)/8*5+10] }},
-		"never synced":     {8, func(b, _ []byte) []byte { clear(b); return b }},
-		"another's blocks": {8, func(_, another []byte) []byte { return another }},
-		"removed":          {8, func(_, _ []byte) []byte { return nil }},
-		"swapped": {2, func(b, _ []byte) []byte {
+		"truncated":        {12, func(b, _ []byte) []byte { return b[:len(b)/8*5+10] }},
+		"never synced":     {32, func(b, _ []byte) []byte { clear(b); return b }},
+		"another's blocks": {32, func(_, another []byte) []byte { return another }},
+		"removed":          {32, func(_, _ []byte) []byte { return nil }},
+		"swapped": {8, func(b, _ []byte) []byte {
 			n := len(b) / 8
 			return slices.Concat(b[n:2*n], b[:n], b[2*n:])
 		}},
@@ -65,7 +65,7 @@ func TestDamagedBlocksAreFetchedAgain(t *testing.T) {
 		}
 		r.crowd(20, f)()
 		t.Log(name)
-		r.wantSent(damage.blocks*block, f)
+		r.wantSent(damage.blocks*content.BlockSize, f)
 	}
 }
 
@@ -117,7 +117,7 @@ func (r *region) once(c *testCache, f *file) error {
 func (r *region) send(c *testCache, f *file, req *api.ReadRequest) error {
 	fetch := sealed.Fetch{Address: c.node.Address, Request: req, File: f.tree.File, Patience: c.patience()}
 	w := &exact{r.t, f.data}
-	return c.peers.Do(r.t.Context(), fetch, func(_ content.File, b content.Block) error {
+	return c.peers.Do(r.t.Context(), fetch, func(b sealed.Batch) error {
 		_, err := w.Write(b.Data)
 		return err
 	})
@@ -221,7 +221,7 @@ func TestBrokenTransferResumes(t *testing.T) {
 	f := r.add(12 * block)
 	r.origins[0].answer(func(_ context.Context, req content.Request, out *content.Sender) error {
 		f.sent.Add(block)
-		return out.Send(f.tree, bytes.NewReader(f.data[req.First*block:][:block]))
+		return out.Send(f.tree, bytes.NewReader(f.data[req.First*content.BlockSize:][:block]))
 	})
 	r.crowd(10, f)()
 	r.wantSent(0, f)
@@ -289,7 +289,7 @@ func TestOwnerDiesInMidFill(t *testing.T) {
 	halfway, dead := make(chan struct{}), make(chan struct{})
 	reached := sync.OnceFunc(func() { close(halfway) })
 	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
-		if auth.Caller(ctx).GetName() == owner.node.Name && req.First+req.Count > 30 {
+		if auth.Caller(ctx).GetName() == owner.node.Name && req.First+req.Count > 30*content.WideBlocks {
 			reached()
 			<-dead
 			return errors.New("too late")

@@ -1,11 +1,14 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
@@ -15,9 +18,12 @@ import (
 
 // Between caches there is no link to measure, and runs have a fixed length.
 const (
-	peerRun   = 64
+	peerRun   = 4 << 20 / content.BlockSize
 	peerDepth = 4 * peerRun
 )
+
+// widenFor is how long runs are of whole wide blocks after a server has refused less.
+const widenFor = 10 * time.Minute
 
 // run is one try at fetching blocks [first, end) of a file. Everyone who wants one of them
 // waits for the same run, and whoever still wants one after it has failed starts another.
@@ -29,6 +35,9 @@ type run struct {
 	ticket     ticket
 	passing    bool // its blocks go to memory
 	forHash    bool // its block is not kept, so it matters not who owns the file
+	widened    bool // it has all that was missing of its wide blocks
+	// got is the block after the last that has come. It belongs to the run's goroutine.
+	got int64
 	// launched is closed once the run has had its turn on the link, or needs none.
 	launched chan struct{}
 	launch   func()
@@ -69,7 +78,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 	if count == 0 {
 		return nil, nil
 	}
-	end = first + min(count, stride.length)
+	end = min(first+count, (first+stride.length+content.WideBlocks-1)&^(content.WideBlocks-1))
 	for _, r := range c.runs[entry.GetId()] {
 		if r.first <= first && first < r.end {
 			if urgent {
@@ -83,6 +92,18 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 			end = min(end, r.first)
 		}
 	}
+	refused := c.wideOnly.Load()
+	widened := refused != nil && time.Since(*refused) < widenFor
+	if widened {
+		least, most := content.Widen(entry.GetSize(), first, end)
+		if slices.ContainsFunc(c.runs[entry.GetId()], func(r *run) bool { return !r.widened && r.first < most && r.end > least }) {
+			return nil, errUnwidened
+		}
+		first, end = widen(entry.GetSize(), first, end, func(block int64) bool {
+			_, count := missing(block, block+1)
+			return count > 0 && !slices.ContainsFunc(c.runs[entry.GetId()], func(r *run) bool { return r.first <= block && block < r.end })
+		})
+	}
 	if owned {
 		c.Blocks.Expect(min(stride.soon, until-end) * content.BlockSize)
 	}
@@ -91,7 +112,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 		return nil, err
 	}
 	r := &run{
-		entry: entry, want: file.Content(), first: first, end: end, next: first, failures: failures, passing: need == blockstore.Passing,
+		entry: entry, want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: need == blockstore.Passing,
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })
@@ -103,26 +124,62 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 	return r, nil
 }
 
-func (c *Cache) fill(r *run, w *blockstore.Writer) {
-	stored := c.diskError
-	if r.passing { // which says nothing of the disk
-		stored = func(err error) error { return err }
+// widen extends blocks [first, end) toward whole wide blocks, over those that are free.
+func widen(size, first, end int64, free func(block int64) bool) (wideFirst, wideEnd int64) {
+	least, most := content.Widen(size, first, end)
+	for first > least && free(first-1) {
+		first--
 	}
-	err := stored(c.onDisk(w.Prepare))
-	if err == nil {
-		err = c.fetch(r, func(file content.File, b content.Block) error {
-			if err := c.onDisk(func() error { return w.Put(file, b) }); errors.Is(err, content.ErrCorrupt) {
-				return err
-			} else if err := stored(err); err != nil {
-				return err
-			}
-			if r.passing {
-				c.passes.add(r.entry.GetId(), b.Index)
-				c.counters.passed.Add(int64(len(b.Data)))
-			}
-			r.advance(b.Index+1, nil)
+	for end < most && free(end) {
+		end++
+	}
+	return first, end
+}
+
+// store fetches a run's blocks, and writes them a few at a time.
+func (c *Cache) store(r *run, w *blockstore.Writer) error {
+	onDisk := func(call func() error) error {
+		if r.passing { // which says nothing of the disk
+			return c.onDisk(call)
+		}
+		return c.diskError(c.onDisk(call))
+	}
+	var unwritten bool
+	flush := func() error {
+		if !unwritten {
 			return nil
-		})
+		}
+		unwritten = false
+		if err := onDisk(w.Flush); err != nil {
+			return err
+		}
+		for block := r.next; r.passing && block < r.got; block++ {
+			c.passes.add(r.entry.GetId(), block)
+			c.counters.passed.Add(int64(content.BlockLen(r.want.Size, block)))
+		}
+		r.advance(r.got, nil)
+		return nil
+	}
+	if err := onDisk(w.Prepare); err != nil {
+		return err
+	}
+	err := c.fetch(r, func(file content.File, b content.Block) error {
+		if err := w.Put(file, b); err != nil {
+			return err
+		}
+		r.got, unwritten = b.Index+1, true
+		if r.got%content.WideBlocks == 0 || r.got == r.end {
+			return flush()
+		}
+		return nil
+	})
+	return cmp.Or(flush(), err)
+}
+
+func (c *Cache) fill(r *run, w *blockstore.Writer) {
+	err := c.store(r, w)
+	if errors.Is(err, content.ErrWideOnly) {
+		c.wideOnly.Store(new(time.Now()))
 	}
 	c.link.leave(&r.ticket)
 	w.Close()
@@ -147,6 +204,8 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 	}
 	r.advance(r.next, err)
 }
+
+var errUnwidened = fmt.Errorf("%w until a run of part of the same wide block has ended", blockstore.ErrNoRoom)
 
 var errInterrupted = errors.New("wait was interrupted")
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/content/contenttest"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/node/nodetest"
@@ -26,7 +28,7 @@ import (
 )
 
 const (
-	block = content.BlockSize
+	block = content.WideSize // the least that a reader of a whole file is fetched for at once
 	// With longLease no busy machine can make a cache seem gone. With shortLease one that is gone is soon replaced.
 	longLease, shortLease = 600, 4
 )
@@ -56,6 +58,7 @@ type origin struct {
 	stop func()
 	// instead, if set, answers in the origin's place.
 	instead atomic.Pointer[serveFunc]
+	old     atomic.Bool // it answers as release 0.6 did
 	trickle atomic.Bool // for new connections
 }
 
@@ -83,11 +86,18 @@ func newRegionAlone(t *testing.T, leaseS float64, origins, caches int, capacity 
 			}
 			return conn
 		}}
-		o.node.Handle(content.Route, content.Handler(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		handler := content.Handler(func(ctx context.Context, req content.Request, out *content.Sender) error {
 			if instead := o.instead.Load(); instead != nil {
 				return (*instead)(ctx, req, out)
 			}
 			return r.honest(ctx, req, out)
+		})
+		o.node.Handle(content.Route, http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if o.old.Load() {
+				contenttest.As06(handler).ServeHTTP(w, req)
+			} else {
+				handler.ServeHTTP(w, req)
+			}
 		}), auth.Data, api.Role_ROLE_CACHE)
 		o.stop = r.Run(o.node, func(ctx context.Context) error { return o.node.Serve(ctx) })
 		r.origins = append(r.origins, o)
@@ -106,8 +116,8 @@ func (r *region) honest(_ context.Context, req content.Request, out *content.Sen
 		return fmt.Errorf("no such file: %w", content.ErrUnavailable)
 	}
 	f := found.(*file)
-	offset, length := req.Range(f.tree.Size)
-	f.sent.Add(length)
+	offset, _ := req.Range(f.tree.Size)
+	f.sent.Add(content.Bytes(f.tree.Size, req.First, req.First+req.Count))
 	return out.Send(f.tree, bytes.NewReader(f.data[offset:]))
 }
 

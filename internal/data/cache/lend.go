@@ -26,15 +26,16 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 		return errNotHeld
 	}
 	defer file.Close()
-	if err := checkRange(entry, req.First, req.Count); err != nil {
+	asked, err := req.End(entry.GetSize())
+	if err != nil {
 		return err
 	}
-	end, _ := file.Missing(req.First, req.First+req.Count)
+	end, _ := file.Missing(req.First, asked)
 	if end == req.First {
 		return errNotHeld
 	}
 	if region := auth.Caller(ctx).GetRegion(); region != c.node.Region {
-		offset, length := content.Request{First: req.First, Count: end - req.First}.Range(entry.GetSize())
+		offset, length := req.First*content.BlockSize, content.Bytes(entry.GetSize(), req.First, end)
 		if err := c.outbound.wait(ctx, length, false); err != nil {
 			return err
 		}
@@ -49,35 +50,31 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 	if err := out.Begin(file.Content()); err != nil {
 		return err
 	}
-	return c.eachOpened(ctx, file, req.First, req.First+req.Count, out.Block)
+	return c.eachOpened(ctx, file, req.First, asked, out.Block)
 }
 
 // eachOpened decrypts the stored records, which are under this cache's own key, and proves each block before it is used.
 func (c *Cache) eachOpened(ctx context.Context, file *blockstore.Handle, at, end int64, use func(content.Block) error) error {
-	buf := c.buffers.Get().(*readBuffer)
+	buf := c.buffers.Get().(*sealed.Buffer)
 	defer c.buffers.Put(buf)
-	known := file.Content()
+	var cipher *sealed.Cipher
 	for at < end {
 		if err := c.reads.Take(ctx); err != nil {
 			return err
 		}
-		records, blocks, err := c.readDisk(file, at, end, buf[:])
+		records, err := c.readDisk(file, at, end, buf)
 		if err != nil {
 			return err
-		} else if blocks == 0 {
+		} else if records.End == at {
 			return errNotHeld
 		}
-		for cipher := file.Key().Cipher(); len(records) > 0; at++ {
-			length := sealed.RecordLen(known.Size, at)
-			b, err := cipher.Open(records[:length], known, at)
-			if err == nil {
-				err = use(b)
-			}
-			if err != nil {
-				return err
-			}
-			records = records[length:]
+		if cipher == nil {
+			cipher = file.Key().Cipher(file.Content())
 		}
+		if err := cipher.Open(records, use); err != nil {
+			return err
+		}
+		at = records.End
 	}
 	return nil
 }

@@ -225,7 +225,7 @@ func TestOnlyCachesBorrowAndNoneCanDropACopy(t *testing.T) {
 	ask := func(entry *api.File, token string, count int64) error {
 		fetch, err := content.NewFetch(entry, "")
 		must(t, err)
-		fetch.Address, fetch.Count, fetch.Patience = lender.node.Address, count, time.Minute
+		fetch.Address, fetch.Count, fetch.Patience = lender.node.Address, count*content.WideBlocks, time.Minute
 		client := dial.WithToken(l.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return token })
 		defer client.CloseIdleConnections()
 		return fetch.Do(t.Context(), client, func(content.File, content.Block) error { return nil })

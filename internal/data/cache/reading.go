@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -26,6 +27,7 @@ type reading struct {
 	ahead int64
 	// missed is how many of the blocks were not held at the start.
 	missed int64
+	begun  bool // its reply has
 	tries  tries
 	// vanished counts the times that the next block has come and was then bad or gone.
 	vanished int
@@ -45,13 +47,13 @@ func (c *Cache) newReading(entry *api.File, want content.File, first, count int6
 func (r *reading) close() { r.file.Close() }
 
 // next returns the records of the next blocks, or none if the caller must await them. It ends a turn, as readDisk does.
-func (r *reading) next(buf []byte) ([]byte, error) {
-	records, blocks, err := r.cache.readDisk(r.file, r.at, r.end, buf)
+func (r *reading) next(buf *sealed.Buffer) (sealed.Records, error) {
+	records, err := r.cache.readDisk(r.file, r.at, r.end, buf)
 	if refused, garbled := r.file.Failures(); refused >= maxRefused || garbled >= maxGarbled {
 		r.cache.restDisk()
 	}
-	if blocks > 0 {
-		r.at += blocks
+	if records.End > r.at {
+		r.at = records.End
 		r.tries, r.vanished, r.refused = tries{}, 0, time.Time{}
 	}
 	return records, err

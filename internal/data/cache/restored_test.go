@@ -32,7 +32,7 @@ func TestAfterARestoreACopyIsUsedOnlyIfAnOriginHasItsHashLogged(t *testing.T) {
 		return r.honest(ctx, req, out)
 	})
 	r.read(same, same, replaced, replaced)
-	r.wantSent(block, same, replaced)
+	r.wantSent(content.BlockSize, same, replaced)
 	r.readWith(r.clientOfOnly(r.owners(replaced)[1]), replaced)
 	if err := r.try(t.Context(), r.client, gone, 0, size); !errors.Is(err, content.ErrUnavailable) {
 		t.Errorf("a file that no origin has: %v", err)
@@ -51,7 +51,7 @@ func TestAfterARestoreStagingReplacesPartOfALostCopy(t *testing.T) {
 	p.stage(content.AllParts, replaced)
 	waittest.Until(t, "the file", p.knows(replaced, content.AllParts))
 	r.read(replaced)
-	r.wantSent(block, replaced)
+	r.wantSent(content.BlockSize, replaced)
 }
 
 func TestAfterARestoreTheCapHoldsForTheBlocksThatBringHashes(t *testing.T) {
@@ -62,7 +62,7 @@ func TestAfterARestoreTheCapHoldsForTheBlocksThatBringHashes(t *testing.T) {
 	}
 	r.read(files...)
 	layout := proto.CloneOf(r.Directory().GetLayout())
-	layout.Regions[0].LinkBytesPerS = 40 * block
+	layout.Regions[0].LinkBytesPerS = 40 * content.BlockSize
 	_, err := r.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
 	must(t, err)
 	r.settle()
@@ -74,5 +74,5 @@ func TestAfterARestoreTheCapHoldsForTheBlocksThatBringHashes(t *testing.T) {
 	if took := time.Since(began); took < 400*time.Millisecond {
 		t.Errorf("24 blocks at 40 a second took only %v", took)
 	}
-	r.wantSent(block, files...)
+	r.wantSent(content.BlockSize, files...)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -15,9 +14,6 @@ import (
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 )
-
-// readBuffer is small enough to stay in a core's own cache between the read, the check and the send.
-type readBuffer [4 * sealed.MaxRecordLen]byte
 
 // authorize checks that the input's token may read its file, and reports whether it is another cache's.
 func (c *Cache) authorize(in *api.Input) (peer bool, err error) {
@@ -78,22 +74,17 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	if req.GetMayRefer() && r.ahead > r.at && c.demand.hot(entry.GetId(), reply.Reader, req.GetCount()) {
 		return sealed.ErrBusy
 	}
-	out := &sender{reply: reply, buffers: &c.buffers}
-	var leave func()
-	out.spare, leave = c.long.Join(req.GetCount())
-	defer leave()
-	err = c.sendBlocks(ctx, r, out, peer)
-	return cmp.Or(out.wait(), err)
+	return c.sendBlocks(ctx, r, reply, peer)
 }
 
 // sendBlocks sends a reading's blocks, as they come.
-func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bool) error {
+func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply, peer bool) error {
 	var waiting context.Context
 	stop := func() {}
 	defer func() { stop() }()
 	wait := func() context.Context {
 		if waiting == nil {
-			waiting, stop = c.waiting(ctx, out.reply)
+			waiting, stop = c.waiting(ctx, reply)
 		}
 		return waiting
 	}
@@ -104,11 +95,11 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bo
 			}
 		}
 		from := r.at
-		if err := out.sendHeld(r); err != nil {
+		if err := r.sendHeld(reply); err != nil {
 			return err
 		}
 		if !peer {
-			c.counters.served.Add(min(r.at*content.BlockSize, r.entry.GetSize()) - from*content.BlockSize)
+			c.counters.served.Add(content.Bytes(r.entry.GetSize(), from, r.at))
 		}
 		if r.at > from {
 			r.fetchAhead(aheadWindows)
@@ -128,45 +119,17 @@ func (c *Cache) waiting(ctx context.Context, reply *sealed.Reply) (_ context.Con
 	return reply.Waiting(ctx), func() { unwatch(); cancel() }
 }
 
-// sender writes one reply. While there are cores to spare, the disk is read as the blocks before go out.
-type sender struct {
-	reply   *sealed.Reply
-	buffers *sync.Pool
-	spare   func() bool
-	begun   bool
-	sending chan error // of the send in the background; nil if there is none
-}
-
 // sendHeld sends the next few blocks, if they are held. It ends a turn, as readDisk does.
-func (s *sender) sendHeld(r *reading) error {
-	buf := s.buffers.Get().(*readBuffer)
-	records, err := r.next(buf[:])
-	if err = cmp.Or(s.wait(), err); err != nil || len(records) == 0 {
-		s.buffers.Put(buf)
+func (r *reading) sendHeld(reply *sealed.Reply) error {
+	buf := r.cache.buffers.Get().(*sealed.Buffer)
+	defer r.cache.buffers.Put(buf)
+	records, err := r.next(buf)
+	if err != nil || records.End == records.First {
 		return err
 	}
-	if !s.begun {
-		s.begun = true
-		s.reply.Begin(r.file.Content(), r.file.Key(), r.missed)
+	if !r.begun {
+		r.begun = true
+		reply.Begin(r.file.Content(), r.file.Key(), r.missed)
 	}
-	if !s.spare() {
-		return s.send(buf, records)
-	}
-	sending := make(chan error, 1)
-	s.sending = sending
-	go func() { sending <- s.send(buf, records) }()
-	return nil
-}
-
-func (s *sender) send(buf *readBuffer, records []byte) error {
-	defer s.buffers.Put(buf)
-	return s.reply.Send(records)
-}
-
-// wait returns the outcome of the send in the background.
-func (s *sender) wait() (err error) {
-	if s.sending != nil {
-		err, s.sending = <-s.sending, nil
-	}
-	return err
+	return reply.Send(records)
 }

@@ -47,7 +47,7 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 	if err != nil {
 		return err
 	}
-	f.File, f.Patience = r.want, c.patience()
+	f.File, f.Patience, f.MayWiden = r.want, c.patience(), true
 	for _, former := range earlier {
 		if err := c.askFormer(r.rest(f, former), deliver); err == nil || local(err) {
 			return err
@@ -64,15 +64,16 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 
 // rest aims f at a server, for the blocks of the run that have not come.
 func (r *run) rest(f content.Fetch, server *api.Node) content.Fetch {
-	f.Name, f.Address, f.First, f.Count = server.GetName(), server.GetAddress(), r.next, r.end-r.next
+	f.Name, f.Address, f.First, f.Count = server.GetName(), server.GetAddress(), r.got, r.end-r.got
 	return f
 }
 
 // askOwner forwards only to a cache that has the same view and comes earlier in it, and stops
 // when the view changes. So caches never wait for each other in a ring.
 func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) error {
-	req := &api.ReadRequest{Input: &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, First: r.next, Count: r.end - r.next, View: v.id}
-	if err := c.peers.Do(v.ctx, sealed.Fetch{Address: owner.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, deliver); err != nil {
+	req := &api.ReadRequest{Input: &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, First: r.got, Count: r.end - r.got, View: v.id}
+	each := func(b sealed.Batch) error { return b.Each(deliver) }
+	if err := c.peers.Do(v.ctx, sealed.Fetch{Address: owner.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, each); err != nil {
 		c.members.doubt(owner)
 		return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 	}
@@ -116,7 +117,7 @@ func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
 
 // local reports whether err arose in this cache, so that another source would not help.
 func local(err error) bool {
-	return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) || errors.Is(err, errNotOwner)
+	return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) || errors.Is(err, errNotOwner) || errors.Is(err, content.ErrWideOnly)
 }
 
 // sources lists the servers that may have a file, best first.
@@ -145,6 +146,7 @@ func lastHope(entry *api.File, servers []*api.Node, i int) bool {
 }
 
 func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) error {
+	f.MayWiden = r.widened // or else the rest of a wide block would be fetched again
 	return c.trySources(r.entry, func(u *upstream, server *api.Node, last bool) error {
 		return c.crossWhenReady(u, server, f, last, r, deliver)
 	})
@@ -238,7 +240,7 @@ func (c *Cache) originPatience() time.Duration {
 // last says that no other could be asked.
 func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	defer c.link.leave(&r.ticket)
-	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
+	due := content.Bytes(r.want.Size, r.got, r.end)
 	trusted := !u.failed.Avoided(server.GetAddress())
 	urgent, err := c.link.enter(c.life, &r.ticket, sourceOf(server), due)
 	if err != nil {

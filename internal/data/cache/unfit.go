@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/sealed"
 )
 
 // A cache that is alive but gets nowhere steps aside: it fails its probes, stops reporting, and sends waiting readers on.
@@ -90,7 +91,7 @@ func (c *Cache) onDisk(call func() error) error {
 }
 
 // readDisk ends a turn of c.reads that its caller has taken.
-func (c *Cache) readDisk(file *blockstore.Handle, first, end int64, buf []byte) (records []byte, blocks int64, err error) {
+func (c *Cache) readDisk(file *blockstore.Handle, first, end int64, buf *sealed.Buffer) (sealed.Records, error) {
 	defer c.reads.Give()
 	defer c.fitness.callDisk().Add(-1)
 	return file.Read(first, end, buf)

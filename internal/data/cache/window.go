@@ -17,7 +17,7 @@ const (
 	minGain, maxGain = 2, 4
 	gainUp, gainDown = 1.4, 0.85
 	windowSlack      = 10 * time.Millisecond
-	minWindow        = 3 * content.BlockSize
+	minWindow        = 3 * content.WideSize
 	maxWindow        = 2 << 30
 	// A run is what the link carries in windowSlack, up to maxRun. Short runs keep a slow connection from holding a reader up.
 	maxRun = 4 << 20
@@ -112,7 +112,7 @@ func (l *link) stride(windows int64) stride {
 	defer l.mu.Unlock()
 	l.sample()
 	return stride{
-		length: max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1),
+		length: max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun))+content.WideBlocks-1, content.WideBlocks) &^ (content.WideBlocks - 1),
 		depth:  content.Blocks(windows * l.window()),
 		room:   l.room() / content.BlockSize,
 		soon:   int64(2*maxGain*l.rate*l.roundTrip.Seconds()) / content.BlockSize,

@@ -96,8 +96,8 @@ func TestWindowFillsTheLinkAndLetsReadersPass(t *testing.T) {
 				w.stage(t, &runs, 4*time.Second)
 				used := w.stage(t, &runs, 3*time.Second)
 				began := time.Now()
-				w.transfer(t, &ticket{urgent: true}, 1, func() {})
-				wait, limit := time.Since(began), 2*w.roundTrip+time.Duration(6*content.BlockSize/w.rate*float64(time.Second))+2*windowSlack
+				w.transfer(t, &ticket{urgent: true}, content.WideBlocks, func() {})
+				wait, limit := time.Since(began), 2*w.roundTrip+time.Duration(6*block/w.rate*float64(time.Second))+2*windowSlack
 				if used < 0.95 || wait > limit {
 					t.Errorf("%g B/s, %v, %s: staging used %.2f of the link, and a reader waited %v", w.rate, w.roundTrip, when, used, wait)
 				}
@@ -162,20 +162,20 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 		const rate, roundTrip = 50e3, 200 * time.Millisecond
 		l := newLink()
 		for range 30 {
-			bunch := make([]ticket, content.Blocks(l.window()))
+			bunch := make([]ticket, (l.window()+block-1)/block)
 			if len(bunch) > 4 {
 				t.Fatalf("%d blocks in flight at 50 kB/s", len(bunch))
 			}
 			for i := range bunch {
-				_, err := l.enter(t.Context(), &bunch[i], "origin", content.BlockSize)
+				_, err := l.enter(t.Context(), &bunch[i], "origin", block)
 				must(t, err)
 			}
 			l.noteReply("origin", 0, roundTrip)
-			time.Sleep(time.Duration(float64(len(bunch)) * content.BlockSize / rate * float64(time.Second)))
-			l.received.Add(int64(len(bunch)) * content.BlockSize)
+			time.Sleep(time.Duration(float64(len(bunch)) * block / rate * float64(time.Second)))
+			l.received.Add(int64(len(bunch)) * block)
 			for i := range bunch {
 				time.Sleep(roundTrip / 2)
-				l.arrived(&bunch[i], content.BlockSize)
+				l.arrived(&bunch[i], block)
 				l.leave(&bunch[i])
 			}
 		}

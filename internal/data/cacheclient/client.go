@@ -165,9 +165,9 @@ type read struct {
 	maxWait  time.Duration
 }
 
-func (r *read) deliver(file content.File, b content.Block) error {
-	r.fetch.File = file // the rest must be of the same file, whichever cache sends it
-	start := b.Index * content.BlockSize
+func (r *read) deliver(b sealed.Batch) error {
+	r.fetch.File = b.File // the rest must be of the same file, whichever cache sends it
+	start := b.First * content.BlockSize
 	data := b.Data[r.at-start : min(r.end-start, int64(len(b.Data)))]
 	r.at += int64(len(data))
 	r.starving.Stop()

@@ -10,9 +10,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/tess/internal/data/content/contenttest"
 	"example.org/tess/internal/platform/liveness"
 	"lukechampine.com/blake3"
 )
@@ -30,17 +32,18 @@ func sample(t testing.TB, size int) ([]byte, *Tree) {
 
 func blockOf(t testing.TB, data []byte, tree *Tree, i int64) Block {
 	t.Helper()
-	b := Block{i, make([]byte, ProofLen(tree.Size)), data[i*BlockSize:][:BlockLen(tree.Size, i)]}
-	if err := tree.readProof(b.Proof, i); err != nil {
+	first := i / WideBlocks * WideBlocks
+	w, b := Wide{first, make([]byte, WideProofLen(tree.Size)), data[first*BlockSize:][:WideLen(tree.Size, first)]}, Block{}
+	if err := errors.Join(tree.readProof(w.Proof, first), (&Verifier{File: tree.File}).Split(w, i, i+1, func(got Block) error { b = got; return nil })); err != nil {
 		t.Fatal(err)
 	}
 	return b
 }
 
 func TestTreeProvesEveryBlockAndNothingElse(t *testing.T) {
-	sizes := []int{0, 1, 1024, 1025, batchSize, batchSize + 1, 3 * batchSize, BlockSize - 1}
-	for n := 1; n <= 18; n++ {
-		sizes = append(sizes, n*BlockSize, n*BlockSize+1, n*BlockSize+40000)
+	sizes := []int{0, 1, 1024, 1025, BlockSize - 1}
+	for n := 1; n <= 34; n++ {
+		sizes = append(sizes, n*BlockSize, n*BlockSize+1, n*BlockSize+10000)
 	}
 	for _, size := range sizes {
 		data, built := sample(t, size)
@@ -55,10 +58,13 @@ func TestTreeProvesEveryBlockAndNothingElse(t *testing.T) {
 		if err != nil || tree.File != built.File {
 			t.Fatalf("size %d: reopened as %v: %v", size, tree, err)
 		}
+		inOrder := Verifier{File: tree.File}
 		for i := range Blocks(tree.Size) {
 			b := blockOf(t, data, tree, i)
-			if err := tree.Verify(b); err != nil {
-				t.Fatalf("size %d: %v", size, err)
+			// Each block is tried by itself, and as the next after all those before it.
+			refused := func() bool {
+				alone, next := Verifier{File: tree.File}, inOrder
+				return errors.Is(alone.Verify(b), ErrCorrupt) && errors.Is(next.Verify(b), ErrCorrupt)
 			}
 			flips := []*byte{&b.Data[len(b.Data)-1]}
 			for at := 0; at < len(b.Proof); at += hashSize {
@@ -66,14 +72,18 @@ func TestTreeProvesEveryBlockAndNothingElse(t *testing.T) {
 			}
 			for _, p := range flips {
 				*p ^= 1
-				if !errors.Is(tree.Verify(b), ErrCorrupt) {
+				if !refused() {
 					t.Fatalf("size %d: block %d passed with a flipped bit", size, i)
 				}
 				*p ^= 1
 			}
 			b.Index ^= 1
-			if !errors.Is(tree.Verify(b), ErrCorrupt) {
+			if !refused() {
 				t.Fatalf("size %d: block %d passed as its neighbour", size, i)
+			}
+			b.Index ^= 1
+			if err := errors.Join((&Verifier{File: tree.File}).Verify(b), inOrder.Verify(b)); err != nil {
+				t.Fatalf("size %d: %v", size, err)
 			}
 		}
 	}
@@ -109,34 +119,54 @@ func serving(data []byte, tree *Tree) func(context.Context, Request, *Sender) er
 }
 
 func TestFetchEveryRun(t *testing.T) {
-	data, tree := sample(t, 10*BlockSize+5)
-	for first := range int64(11) {
-		got, err := fetchFrom(t, Fetch{File: File{Size: tree.Size}, First: first, Count: 11 - first, Patience: time.Minute}, Handler(serving(data, tree)))
-		if err != nil || !bytes.Equal(got, data[first*BlockSize:]) {
-			t.Fatalf("from block %d: %d bytes, %v", first, len(got), err)
+	for _, size := range []int{5, BlockSize + 5, 3 * BlockSize, 9*BlockSize + 5} {
+		data, tree := sample(t, size)
+		var sent atomic.Int64
+		counting := Handler(func(ctx context.Context, r Request, s *Sender) error {
+			s.Pace = func(bytes int) error { sent.Add(int64(bytes)); return nil }
+			return serving(data, tree)(ctx, r, s)
+		})
+		for first := range Blocks(tree.Size) {
+			for end := first + 1; end <= Blocks(tree.Size); end++ {
+				want := data[first*BlockSize:][:Bytes(tree.Size, first, end)]
+				try := func(h http.Handler, mayWiden bool, want []byte, wantSent int64, wantErr error) {
+					t.Helper()
+					got, err := fetchFrom(t, Fetch{File: File{Size: tree.Size}, First: first, Count: end - first, Patience: time.Minute, MayWiden: mayWiden}, h)
+					if sent := sent.Swap(0); !errors.Is(err, wantErr) || !bytes.Equal(got, want) || sent != wantSent {
+						t.Fatalf("blocks %d to %d of %d bytes: %d bytes sent, %d delivered, %v", first, end, size, sent, len(got), err)
+					}
+				}
+				try(counting, false, want, int64(len(want)), nil)
+				from, to := Widen(tree.Size, first, end)
+				partial := to-from > end-first
+				try(contenttest.As06(counting), partial, want, Bytes(tree.Size, from, to), nil)
+				if partial {
+					try(contenttest.As06(counting), false, nil, 0, ErrWideOnly)
+				}
+			}
 		}
 	}
 }
 
 func TestFetchFailures(t *testing.T) {
-	data, tree := sample(t, 4*BlockSize)
+	data, tree := sample(t, 4*WideSize)
 	changed := slices.Clone(data)
-	changed[2*BlockSize] ^= 1
-	other, otherTree := sample(t, 4*BlockSize+1)
+	changed[2*WideSize] ^= 1
+	other, otherTree := sample(t, 4*WideSize+1)
 	for name, c := range map[string]struct {
 		serve  func(context.Context, Request, *Sender) error
 		want   error
 		blocks int
 	}{
-		"file changed": {serving(changed, tree), ErrCorrupt, 2},
+		"file changed": {serving(changed, tree), ErrCorrupt, 2 * WideBlocks},
 		"another file": {serving(other, otherTree), ErrCorrupt, 0},
 		"missing":      {func(context.Context, Request, *Sender) error { return fmt.Errorf("x: %w", ErrUnavailable) }, ErrUnavailable, 0},
 		"server lies": {func(_ context.Context, _ Request, s *Sender) error {
-			return errors.Join(s.Begin(tree.File), s.Block(blockOf(t, data, tree, 0)), s.Block(blockOf(t, changed[1:], tree, 1)))
+			return errors.Join(s.Begin(tree.File), s.Block(blockOf(t, data, tree, 0)), s.Block(Block{1, blockOf(t, data, tree, 1).Proof, data[:BlockSize]}))
 		}, ErrCorrupt, 1},
 		"ends early": {func(_ context.Context, _ Request, s *Sender) error { return s.Begin(tree.File) }, io.ErrUnexpectedEOF, 0},
 	} {
-		got, err := fetchFrom(t, Fetch{File: tree.File, Count: 4, Patience: time.Minute}, Handler(c.serve))
+		got, err := fetchFrom(t, Fetch{File: tree.File, Count: 4 * WideBlocks, Patience: time.Minute}, Handler(c.serve))
 		if !errors.Is(err, c.want) || !bytes.Equal(got, data[:c.blocks*BlockSize]) {
 			t.Errorf("%s: %d bytes, %v", name, len(got), err)
 		}
@@ -182,8 +212,9 @@ func BenchmarkVerify(b *testing.B) {
 	data, tree := sample(b, 256*BlockSize)
 	block := blockOf(b, data, tree, 77)
 	b.SetBytes(BlockSize)
+	v := Verifier{File: tree.File}
 	for b.Loop() {
-		if err := tree.Verify(block); err != nil {
+		if err := v.Verify(block); err != nil {
 			b.Fatal(err)
 		}
 	}

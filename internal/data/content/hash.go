@@ -1,4 +1,4 @@
-// Package content names files by their BLAKE3 hash, proves each 64 KiB block against that
+// Package content names files by their BLAKE3 hash, proves each 16 KiB block against that
 // hash, and moves proved blocks between nodes. It also decides which node owns a file.
 //
 // BLAKE3 is itself a Merkle tree, and a block is one of its subtrees. So a file's Hash is
@@ -14,15 +14,14 @@ import (
 )
 
 // BlockSize is the unit in which files are proved, fetched and cached.
-const BlockSize = 64 << 10
+const BlockSize = 16 << 10
 
 // MaxFileSize is the size of the largest file whose blocks can be proved: 64 TiB.
 const MaxFileSize = BlockSize << maxDepth
 
 const (
-	maxDepth  = 30
-	hashSize  = 32
-	batchSize = guts.MaxSIMD * guts.ChunkSize // the most that guts compresses in one call
+	maxDepth = 32
+	hashSize = 32
 )
 
 // Hash is the BLAKE3 hash of a whole file. The zero Hash means "not known yet".
@@ -47,6 +46,11 @@ func Blocks(size int64) int64 { return (size + BlockSize - 1) / BlockSize }
 // BlockLen is the length of block index in a file of the given size.
 func BlockLen(size, index int64) int { return int(min(BlockSize, size-index*BlockSize)) }
 
+// Bytes is the length of blocks [first, end) in a file of the given size.
+func Bytes(size, first, end int64) int64 {
+	return min(end*BlockSize, size) - min(first*BlockSize, size)
+}
+
 // Span returns the blocks that cover length bytes from offset.
 func Span(offset, length int64) (first, count int64) {
 	first = offset / BlockSize
@@ -61,17 +65,7 @@ func depth(size int64) int { return bits.Len64(uint64(max(Blocks(size), 1) - 1))
 
 // leafHash is the tree's node for one block. A file of one block has it as its root.
 func leafHash(size, index int64, data []byte) Hash {
-	return finish(subtree(data, uint64(index)*(BlockSize/guts.ChunkSize)), size <= BlockSize)
-}
-
-func subtree(data []byte, chunk uint64) guts.Node {
-	if len(data) <= batchSize {
-		return guts.CompressSlice(data, &guts.IV, chunk, 0)
-	}
-	half := 1 << (bits.Len(uint(len(data)-1)) - 1)
-	left := guts.ChainingValue(subtree(data[:half], chunk))
-	right := guts.ChainingValue(subtree(data[half:], chunk+uint64(half/guts.ChunkSize)))
-	return guts.ParentNode(left, right, &guts.IV, 0)
+	return finish(guts.CompressSlice(data, &guts.IV, uint64(index)*(BlockSize/guts.ChunkSize), 0), size <= BlockSize)
 }
 
 func parentHash(left, right Hash, root bool) Hash {

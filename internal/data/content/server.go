@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -13,14 +14,19 @@ import (
 
 // The block protocol is one request,
 //
-//	GET /v1/blocks/{file}?first=F&count=N&beat=MILLISECONDS&delay=BOOL
+//	GET /v1/blocks/{file}?from=F&blocks=N&beat=MILLISECONDS&delay=BOOL
 //
 // answered by frames that each start with a tag byte. An error that comes before any
 // frame is sent as its HTTP status instead.
+//
+// Release 0.6 asks with first and count, in wide blocks, and is sent those. It refuses a request without them.
 const (
 	// Route is the pattern under which Handler must be mounted.
 	Route      = "GET " + pathPrefix + "{file}"
 	pathPrefix = "/v1/blocks/"
+
+	// unitHeader is on every reply, except those of release 0.6.
+	unitHeader = "Tess-Block-Size"
 
 	frameFile  = 'F' // size (8 bytes) and hash; once, before the blocks
 	frameBlock = 'B' // the proof (whole for the first block, then its fresh part) and the data
@@ -34,6 +40,11 @@ const (
 	firstBeat = 100 * time.Millisecond
 )
 
+// A buffer holds a wide block, or the frames of its blocks.
+type buffer [WideBlocks * (1 + MaxProofLen + BlockSize)]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }} //nolint:gochecknoglobals // it holds no state
+
 // Request asks for Count blocks of catalogue entry File from block First.
 type Request struct {
 	File         uint64
@@ -42,12 +53,24 @@ type Request struct {
 	MayDelay bool
 	// HTTP carries the bearer token and any other headers.
 	HTTP *http.Request
+	// wide says that the client wants wide blocks. Count then includes those that the file's last one lacks.
+	wide bool
 }
 
-// Range returns the bytes that the request covers in a file of the given size.
+// End returns the block after the last that is asked for, of a file of the given size.
+func (r Request) End(size int64) (int64, error) {
+	end := r.First + r.Count
+	if over := end - Blocks(size); over >= WideBlocks || over > 0 && !r.wide {
+		return 0, fmt.Errorf("%d blocks from block %d are past the end of a file of %d bytes: %w", r.Count, r.First, size, ErrBadRequest)
+	}
+	return min(end, Blocks(size)), nil
+}
+
+// Range returns the bytes that Sender.Send needs of a file of the given size: the wide blocks that cover the request.
 func (r Request) Range(size int64) (offset, length int64) {
-	offset = min(r.First*BlockSize, size)
-	return offset, min(r.Count*BlockSize, size-offset)
+	first, count := WideSpan(r.First, r.Count)
+	offset = min(first*WideSize, size)
+	return offset, min(count*WideSize, size-offset)
 }
 
 // Handler serves the block protocol. serve authorises the request and then calls
@@ -57,18 +80,26 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		query := r.URL.Query()
 		file, err1 := strconv.ParseUint(r.PathValue("file"), 10, 64)
-		first, err2 := strconv.ParseUint(query.Get("first"), 10, maxDepth+1)
-		count, err3 := strconv.ParseUint(query.Get("count"), 10, maxDepth+1)
+		from, blocks, unit := query.Get("from"), query.Get("blocks"), int64(1)
+		if from == "" {
+			from, blocks, unit = query.Get("first"), query.Get("count"), WideBlocks
+		}
+		w.Header().Set(unitHeader, strconv.Itoa(BlockSize))
+		first, err2 := strconv.ParseUint(from, 10, maxDepth+1)
+		count, err3 := strconv.ParseUint(blocks, 10, maxDepth+1)
 		beat, err4 := strconv.ParseUint(query.Get("beat"), 10, 32)
 		if err1 != nil || err2 != nil || err3 != nil || err4 != nil {
-			http.Error(w, "want "+pathPrefix+"FILE?first=BLOCK&count=BLOCKS&beat=MILLISECONDS, all whole numbers", http.StatusBadRequest)
+			http.Error(w, "want "+pathPrefix+"FILE?from=BLOCK&blocks=COUNT&beat=MILLISECONDS, all whole numbers", http.StatusBadRequest)
 			return
 		}
-		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first), int64(count), query.Get("delay") == "true", r}}
+		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first) * unit, int64(count) * unit, query.Get("delay") == "true", r, unit > 1}}
+		buf := buffers.Get().(*buffer)
+		defer buffers.Put(buf)
+		s.frames = buf[:0]
 		w.Header().Set("Content-Type", "application/octet-stream")
 		s.startBeats(max(time.Duration(beat)*time.Millisecond, minBeat))
 		defer s.stopBeats()
-		if err := serve(r.Context(), s.req, s); err != nil {
+		if err := cmp.Or(serve(r.Context(), s.req, s), s.flush()); err != nil { // the blocks before a fault are good
 			s.fail(err)
 		}
 	})
@@ -76,8 +107,16 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 
 // Sender writes the reply to one Request.
 type Sender struct {
-	req  Request
-	file File
+	// Pace, if set, is called with the number of the file's bytes that are about to leave, which is at most WideSize.
+	Pace func(bytes int) error
+
+	req    Request
+	file   File
+	end    int64 // of the request, within the file
+	joined Wide  // for a client that wants wide blocks
+	// frames are gathered up to the end of a wide block, since each write costs several hand-overs between goroutines.
+	frames []byte
+	framed int // the file's bytes in them
 
 	mu      sync.Mutex // orders heartbeats and frames
 	w       http.ResponseWriter
@@ -94,19 +133,18 @@ func (s *Sender) Send(tree *Tree, data io.Reader) error {
 	if err := s.Begin(tree.File); err != nil {
 		return err
 	}
-	proof, buf := make([]byte, ProofLen(tree.Size)), make([]byte, min(tree.Size, BlockSize))
-	for i := s.req.First; i < s.req.First+s.req.Count; i++ {
-		b := Block{i, proof, buf[:BlockLen(tree.Size, i)]}
-		if err := tree.readProof(proof[:sentProofLen(tree.Size, s.req.First, i)], i); err != nil {
+	v, proof, buf := Verifier{File: tree.File}, make([]byte, WideProofLen(tree.Size)), buffers.Get().(*buffer)
+	defer buffers.Put(buf)
+	first, end := Widen(tree.Size, s.req.First, s.end)
+	for i := first; i < end; i += WideBlocks {
+		w := Wide{i, proof, buf[:WideLen(tree.Size, i)]}
+		if err := tree.readProof(proof[:sentWideProofLen(tree.Size, first, i)], i); err != nil {
 			return err
 		}
-		if _, err := io.ReadFull(data, b.Data); err != nil {
+		if _, err := io.ReadFull(data, w.Data); err != nil {
 			return fmt.Errorf("read block %d: %w", i, unexpectedEOF(err))
 		}
-		if err := tree.Verify(b); err != nil {
-			return err
-		}
-		if err := s.Block(b); err != nil {
+		if err := v.Split(w, s.req.First, s.end, s.Block); err != nil {
 			return err
 		}
 	}
@@ -115,23 +153,49 @@ func (s *Sender) Send(tree *Tree, data io.Reader) error {
 
 // Begin names the file, for a server that keeps proofs and not a tree. Block follows
 // for each block of the request, in order.
-func (s *Sender) Begin(f File) error {
-	if s.req.First+s.req.Count > Blocks(f.Size) {
-		return fmt.Errorf("%d blocks from block %d are past the end of a file of %d bytes: %w", s.req.Count, s.req.First, f.Size, ErrBadRequest)
+func (s *Sender) Begin(f File) (err error) {
+	if s.end, err = s.req.End(f.Size); err != nil {
+		return err
 	}
 	s.file = f
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.write(binary.BigEndian.AppendUint64([]byte{frameFile}, uint64(f.Size)), f.Hash[:])
+	return s.write(append(binary.BigEndian.AppendUint64([]byte{frameFile}, uint64(f.Size)), f.Hash[:]...))
 }
 
 // Block sends the next block.
 func (s *Sender) Block(b Block) error {
+	size, last := s.file.Size, (b.Index+1)%WideBlocks == 0 || b.Index+1 == s.end
+	proof, data := b.Proof[:sentProofLen(size, s.req.First, b.Index)], b.Data
+	if s.req.wide {
+		if !s.joined.Add(size, b) {
+			return nil
+		}
+		proof, data = s.joined.Proof[:sentWideProofLen(size, s.req.First, s.joined.Index)], s.joined.Data
+	}
+	s.frames, s.framed = append(append(append(s.frames, frameBlock), proof...), data...), s.framed+len(data)
+	if !last {
+		return nil
+	}
+	return s.flush()
+}
+
+func (s *Sender) flush() error {
+	frames, framed := s.frames, s.framed
+	if framed == 0 {
+		return nil
+	}
+	s.frames, s.framed = frames[:0], 0
+	if s.Pace != nil {
+		if err := s.Pace(framed); err != nil {
+			return err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := s.write([]byte{frameBlock}, b.Proof[:sentProofLen(s.file.Size, s.req.First, b.Index)], b.Data)
+	err := s.write(frames)
 	if err == nil {
-		s.sent += int64(len(b.Data))
+		s.sent += int64(framed)
 	}
 	return err
 }
@@ -157,17 +221,17 @@ func sentProofLen(size, first, index int64) int {
 	if index == first {
 		return ProofLen(size)
 	}
-	return freshProofLen(size, index)
+	return FreshProofLen(size, index)
 }
 
-func (s *Sender) write(parts ...[]byte) error {
+func sentWideProofLen(size, first, index int64) int {
+	return sentProofLen(size, first, index) - innerProofLen(size)
+}
+
+func (s *Sender) write(frames []byte) error {
 	s.started = true
-	for _, p := range parts {
-		if _, err := s.w.Write(p); err != nil {
-			return err
-		}
-	}
-	return nil
+	_, err := s.w.Write(frames)
+	return err
 }
 
 func (s *Sender) startBeats(every time.Duration) {

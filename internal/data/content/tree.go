@@ -9,7 +9,7 @@ import (
 )
 
 // A stored tree is treeMagic, the file's size, its hash, and then every level of nodes
-// from the leaves up to the root. It takes a thousandth of the file's size.
+// from the wide blocks up to the root. It takes a thousandth of the file's size.
 const (
 	treeMagic  = "tesstre1"
 	treeHeader = len(treeMagic) + 8 + hashSize
@@ -29,15 +29,15 @@ func BuildTree(r io.Reader, size int64) (*Tree, error) {
 	}
 	// The buffer grows with what was read, so a wrong size cannot claim memory.
 	stored := make([]byte, treeHeader)
-	buf := make([]byte, min(size, BlockSize))
-	width := max(Blocks(size), 1)
+	buf := make([]byte, min(size, WideSize))
+	width := max(wideCount(size), 1)
 	for i := range width {
-		data := buf[:BlockLen(size, i)]
+		data := buf[:WideLen(size, i*WideBlocks)]
 		if _, err := io.ReadFull(r, data); err != nil {
-			return nil, fmt.Errorf("read block %d of a file of %d bytes: %w", i, size, unexpectedEOF(err))
+			return nil, fmt.Errorf("read block %d of a file of %d bytes: %w", i*WideBlocks, size, unexpectedEOF(err))
 		}
-		h := leafHash(size, i, data)
-		stored = append(stored, h[:]...)
+		t := hashWide(size, i*WideBlocks, data)
+		stored = append(stored, t[len(t)-1][:]...)
 	}
 	for level := stored[treeHeader:]; width > 1; width = (width + 1) / 2 {
 		next := len(stored)
@@ -72,20 +72,23 @@ func OpenTree(r io.ReaderAt) (*Tree, error) {
 // TreeLen is the number of bytes that WriteTo writes for a file of the given size.
 func TreeLen(size int64) int64 {
 	nodes := int64(1)
-	for width := Blocks(size); width > 1; width = (width + 1) / 2 {
+	for width := wideCount(size); width > 1; width = (width + 1) / 2 {
 		nodes += width
 	}
 	return int64(treeHeader) + nodes*hashSize
 }
+
+func wideCount(size int64) int64 { return (size + WideSize - 1) / WideSize }
 
 // WriteTo stores the tree for OpenTree.
 func (t *Tree) WriteTo(w io.Writer) (int64, error) {
 	return io.Copy(w, io.NewSectionReader(t.nodes, 0, TreeLen(t.Size)))
 }
 
-// readProof fills proof with the first len(proof) bytes of the proof of block index.
+// readProof fills proof with the first len(proof) bytes of the proof of the wide block that starts at block index.
 func (t *Tree) readProof(proof []byte, index int64) error {
-	level, width := int64(treeHeader), Blocks(t.Size)
+	level, width := int64(treeHeader), wideCount(t.Size)
+	index /= WideBlocks
 	for ; len(proof) > 0; proof = proof[hashSize:] {
 		if sibling := index ^ 1; sibling >= width {
 			clear(proof[:hashSize])

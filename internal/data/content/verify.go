@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 )
@@ -34,21 +35,43 @@ const MaxProofLen = maxDepth * hashSize
 // ProofLen is the length of the proof of every block in a file of the given size.
 func ProofLen(size int64) int { return depth(size) * hashSize }
 
-// freshProofLen is the length of the start of a block's proof that differs from the
+// FreshProofLen is the length of the start of a block's proof that differs from the
 // previous block's. A run sends only that: two hashes a block on average.
-func freshProofLen(size, index int64) int {
+func FreshProofLen(size, index int64) int {
 	return min(bits.TrailingZeros64(uint64(index))+1, depth(size)) * hashSize
 }
 
+// A Verifier checks blocks of its File. One that follows the last is hashed only up to a node which that one's proof has established.
+type Verifier struct {
+	File
+	next  int64 // the block after the last good one; 0 if there is none
+	proof [MaxProofLen]byte
+	path  [maxDepth]Hash    // its ancestors, from its leaf up
+	split [MaxProofLen]byte // the proof that Split is making
+}
+
 // Verify returns ErrCorrupt unless b is the file's block number b.Index.
-func (f File) Verify(b Block) error {
-	if b.Index < 0 || b.Index >= Blocks(f.Size) || len(b.Data) != BlockLen(f.Size, b.Index) || len(b.Proof) != ProofLen(f.Size) {
-		return fmt.Errorf("block %d does not fit a file of %d bytes: %w", b.Index, f.Size, ErrCorrupt)
+func (v *Verifier) Verify(b Block) error {
+	if b.Index < 0 || b.Index >= Blocks(v.Size) || len(b.Data) != BlockLen(v.Size, b.Index) || len(b.Proof) != ProofLen(v.Size) {
+		return fmt.Errorf("block %d does not fit a file of %d bytes: %w", b.Index, v.Size, ErrCorrupt)
 	}
-	h := leafHash(f.Size, b.Index, b.Data)
-	at, width := b.Index, Blocks(f.Size)
-	for proof := b.Proof; len(proof) > 0; proof = proof[hashSize:] {
-		switch sibling := Hash(proof); {
+	return v.verifyLeaf(b, leafHash(v.Size, b.Index, b.Data))
+}
+
+func (v *Verifier) verifyLeaf(b Block, h Hash) error {
+	top, want := depth(v.Size), v.Hash
+	if b.Index > 0 && b.Index == v.next {
+		fork := bits.TrailingZeros64(uint64(b.Index)) // the level at which the two blocks' ancestors are siblings
+		ours, theirs := b.Proof[fork*hashSize:], v.proof[fork*hashSize:len(b.Proof)]
+		if Hash(ours) == v.path[fork] && bytes.Equal(ours[hashSize:], theirs[hashSize:]) {
+			top, want = fork, Hash(theirs)
+		}
+	}
+	v.next = 0
+	at, width := b.Index, Blocks(v.Size)
+	for level := range top {
+		v.path[level] = h
+		switch sibling := Hash(b.Proof[level*hashSize:]); {
 		case at&1 == 1:
 			h = parentHash(sibling, h, width == 2)
 		case at+1 < width:
@@ -58,8 +81,13 @@ func (f File) Verify(b Block) error {
 		}
 		at, width = at/2, (width+1)/2
 	}
-	if h != f.Hash {
+	if h != want {
 		return fmt.Errorf("block %d: %w", b.Index, ErrCorrupt)
 	}
+	if top < depth(v.Size) {
+		v.path[top] = h
+	}
+	v.next = b.Index + 1
+	copy(v.proof[:], b.Proof)
 	return nil
 }

@@ -42,7 +42,7 @@ type server struct {
 
 // Run serves as an origin until ctx ends.
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
-	s := &server{Node: n, archive: cfg.Archive, egress: rate.NewLimiter(rate.Inf, content.BlockSize)}
+	s := &server{Node: n, archive: cfg.Archive, egress: rate.NewLimiter(rate.Inf, content.WideSize)}
 	if s.accessLog, err = content.OpenAccessLog(cfg.AccessLog, n.Log); err != nil {
 		return err
 	}
@@ -75,7 +75,7 @@ func (s *server) followEgressCap(ctx context.Context) error {
 			if o.GetName() == s.Name && o.GetEgressBytesPerS() > 0 {
 				limit = rate.Limit(o.GetEgressBytesPerS())
 				// Timers are coarse, so a fast link needs many blocks for each wait.
-				s.egress.SetBurst(max(content.BlockSize, int(limit/50)))
+				s.egress.SetBurst(max(content.WideSize, int(limit/50)))
 			}
 		}
 		s.egress.SetLimit(limit)
@@ -108,20 +108,17 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 		return err
 	}
 	defer data.Close()
+	out.Pace = func(bytes int) error { return s.egress.WaitN(ctx, bytes) }
 	err = out.Send(tree, readerFunc(func(p []byte) (int, error) {
-		n, err := data.Read(p[:min(len(p), content.BlockSize)])
+		n, err := data.Read(p)
 		if err != nil && n == 0 {
 			s.trees.spool.drop(key(file)) // in case that is what failed
 		}
-		if waitErr := s.egress.WaitN(ctx, n); waitErr != nil {
-			return 0, waitErr
-		}
 		return n, err
 	}))
-	offset, _ := req.Range(file.GetSize())
 	region := auth.Caller(ctx).GetRegion()
 	s.sentBytes.WithLabelValues(region).Add(float64(out.Sent()))
-	s.accessLog.Record(region, file.GetPath(), offset, out.Sent())
+	s.accessLog.Record(region, file.GetPath(), req.First*content.BlockSize, out.Sent())
 	if errors.Is(err, content.ErrCorrupt) {
 		// The tree, the replica or only this transfer may be the bad one. Hashing again tells which.
 		s.trees.forget(file)

@@ -55,7 +55,7 @@ func newSite(t *testing.T, front func(files http.Handler, w http.ResponseWriter,
 
 func newSpoolingSite(t *testing.T, spoolSize int64, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
 	s := &site{spoolSize: spoolSize, Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
-		data: parceltest.Noise("file", 9*content.BlockSize+5), origin: &node.Node{}}
+		data: parceltest.Noise("file", 9*content.WideSize+5), origin: &node.Node{}}
 	s.entry, s.location = &api.File{Id: 1, Path: "file", Size: int64(len(s.data))}, s.dir
 	s.write(s.data)
 	if front != nil {

@@ -64,7 +64,7 @@ func TestADamagedCopyIsNeverSent(t *testing.T) {
 	spool := filepath.Join(s.origin.Dir, "spool")
 	for _, damage := range []func(path string) error{
 		func(string) error { parceltest.Flip(t, spool, s.data); return nil },
-		func(path string) error { return os.Truncate(path, content.BlockSize) },
+		func(path string) error { return os.Truncate(path, content.WideSize) },
 		os.Remove,
 	} {
 		s.entry.Id++

@@ -1,7 +1,7 @@
 package sealed
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -25,9 +25,8 @@ const (
 
 // Client reads from caches. It is safe for concurrent use.
 type Client struct {
-	dialer         *dial.Dialer
-	buffers, rooms sync.Pool
-	long           LongReplies
+	dialer *dial.Dialer
+	rooms  sync.Pool
 
 	mu sync.Mutex
 	// silences counts the recent ones. Each doubles the patience of later requests, so that an
@@ -42,8 +41,7 @@ type Client struct {
 func NewClient(dialer *dial.Dialer) *Client {
 	return &Client{
 		dialer: dialer, pools: map[string]*pool{},
-		buffers: sync.Pool{New: func() any { return new([MaxRecordLen]byte) }},
-		rooms:   sync.Pool{New: func() any { return new([batches]batch) }},
+		rooms: sync.Pool{New: func() any { return newRoom() }},
 	}
 }
 
@@ -78,10 +76,10 @@ type Fetch struct {
 	Missed func(bytes int64)
 }
 
-// Do calls deliver with each block in order, once it has been verified against the File
-// passed with it. The block's memory is reused after deliver returns.
-func (c *Client) Do(ctx context.Context, f Fetch, deliver func(content.File, content.Block) error) error {
+// Do calls deliver with the blocks in order, as they come. A batch's memory is reused after deliver returns.
+func (c *Client) Do(ctx context.Context, f Fetch, deliver func(Batch) error) error {
 	f.Request.BeatMs = uint32(f.Patience.Milliseconds() / 4)
+	f.Request.WideFirst, f.Request.WideCount = content.WideSpan(f.Request.GetFirst(), f.Request.GetCount())
 	doublings := c.doublings()
 	f.Patience = max(f.Patience, min(f.Patience<<doublings, maxPatience))
 	err := c.do(ctx, f, deliver)
@@ -107,9 +105,7 @@ func (c *Client) recentSilences() int {
 	return max(c.silences-int(time.Since(c.lastSilence)/calmPeriod), 0)
 }
 
-func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, content.Block) error) error {
-	buf := c.buffers.Get().(*[MaxRecordLen]byte)
-	defer c.buffers.Put(buf)
+func (c *Client) do(ctx context.Context, f Fetch, deliver func(Batch) error) error {
 	for pool := c.pool(f.Address); ; {
 		conn, reused, err := pool.get(ctx, f.Patience/2, func() (*conn, error) { return c.connect(ctx, f) })
 		if err != nil {
@@ -117,7 +113,7 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 		}
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
 		conn.watchdog = liveness.Watch(func(error) { conn.raw.Close() }, liveness.Limit{After: f.Patience, Err: liveness.ErrSilent})
-		err = c.exchange(conn, f, buf[:], deliver)
+		err = c.exchange(conn, f, deliver)
 		conn.watchdog.Stop()
 		silence := conn.watchdog.Err()
 		if err != nil && silence != nil {
@@ -132,23 +128,18 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 	}
 }
 
-func (c *Client) exchange(conn *conn, f Fetch, buf []byte, deliver func(content.File, content.Block) error) error {
-	r, held, err := conn.ask(f, buf)
-	if err != nil {
-		return err
+func (c *Client) exchange(conn *conn, f Fetch, deliver func(Batch) error) error {
+	room := c.rooms.Get().(*room)
+	defer c.rooms.Put(room)
+	room.in.Reset(conn)
+	r, err := conn.ask(f, room)
+	if err == nil {
+		err = r.receive(deliver)
 	}
-	r.deliver = deliver
-	spare, leave := c.long.Join(f.Request.GetCount())
-	defer leave()
-	// Blocks that trickle in over the link must not wait for the rest of a batch.
-	if held && spare() {
-		room := c.rooms.Get().(*[batches]batch)
-		defer c.rooms.Put(room)
-		err = r.inParallel(room)
-	} else {
-		err = r.inTurn(buf)
+	if conn.clean = conn.clean || err == nil; conn.clean {
+		early, _ := room.in.Peek(room.in.Buffered()) // a last heartbeat
+		conn.early = bytes.Clone(early)
 	}
-	conn.clean = conn.clean || err == nil
 	return err
 }
 
@@ -174,7 +165,6 @@ func (c *Client) connect(ctx context.Context, f Fetch) (*conn, error) {
 		return nil, err
 	}
 	conn := &conn{raw: secure.NetConn(), secure: secure}
-	conn.in = bufio.NewReaderSize(conn, 1024)
 	if conn.messages, err = newMessages(secure); err != nil {
 		conn.raw.Close()
 	}

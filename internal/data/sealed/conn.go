@@ -1,7 +1,6 @@
 package sealed
 
 import (
-	"bufio"
 	"bytes"
 	"crypto/tls"
 	"encoding/binary"
@@ -17,7 +16,7 @@ import (
 type conn struct {
 	raw      net.Conn
 	secure   *tls.Conn
-	in       *bufio.Reader // of conn itself
+	early    []byte // what was read past the end of the last reply
 	messages *messages
 	watchdog *liveness.Watchdog // of the request under way
 	// answered and clean say whether the last request got any reply, and all of it.
@@ -25,49 +24,58 @@ type conn struct {
 }
 
 // Read reads from beside TLS.
-func (c *conn) Read(p []byte) (int, error) { return c.watchdog.Read(c.raw, p) }
-
-// ask sends the request, and reads the reply up to its records. held says that the cache had all of them.
-func (c *conn) ask(f Fetch, buf []byte) (r *records, held bool, err error) {
-	c.answered, c.clean = false, false
-	if err := writeRequest(c.secure, buf, f.Request); err != nil {
-		c.answered = errors.Is(err, content.ErrBadRequest)
-		return nil, false, err
+func (c *conn) Read(p []byte) (int, error) {
+	if n := copy(p, c.early); n > 0 {
+		c.early = c.early[n:]
+		return n, nil
 	}
-	message, err := c.next(buf)
+	return c.watchdog.Read(c.raw, p)
+}
+
+// ask sends the request, and reads the reply up to its records.
+func (c *conn) ask(f Fetch, room *room) (*receiver, error) {
+	c.answered, c.clean = false, false
+	if err := writeRequest(c.secure, room.out[:], f.Request); err != nil {
+		c.answered = errors.Is(err, content.ErrBadRequest)
+		return nil, err
+	}
+	message, err := c.next(room)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	const hashEnd = 1 + 8 + len(content.Hash{})
-	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile {
-		return nil, false, fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
+	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile && message[0] != kindWideFile {
+		return nil, fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
 	}
 	file := content.File{Size: int64(binary.BigEndian.Uint64(message[1:])), Hash: content.Hash(message[1+8:])}
 	if err := f.File.Admits(file); err != nil {
-		return nil, false, err
+		return nil, err
 	}
-	missed := binary.BigEndian.Uint32(message[hashEnd+keyLen:])
+	missed := int64(binary.BigEndian.Uint32(message[hashEnd+keyLen:]))
+	if message[0] == kindWideFile {
+		missed *= content.WideBlocks
+	}
 	if missed > 0 && f.Missed != nil {
-		f.Missed(min(int64(missed)*content.BlockSize, file.Size))
+		f.Missed(min(missed*content.BlockSize, file.Size))
 	}
 	first := f.Request.GetFirst()
-	return &records{conn: c, file: file, cipher: Key(message[hashEnd:]).Cipher(), at: first, end: first + f.Request.GetCount()}, missed == 0, nil
+	return &receiver{conn: c, room: room, file: file, cipher: Key(message[hashEnd:]).Cipher(file), at: first, end: first + f.Request.GetCount()}, nil
 }
 
-// next skips heartbeats, and returns the next message, or nil once it has read the tag of a record.
-func (c *conn) next(buf []byte) ([]byte, error) {
+// next skips heartbeats, and returns the next message, which lies in room.out, or nil if a record comes next.
+func (c *conn) next(room *room) ([]byte, error) {
 	for {
-		tag, err := c.in.ReadByte()
+		tag, err := room.in.ReadByte()
 		if err != nil {
 			return nil, err
 		}
-		if tag == recordTag {
-			return nil, nil
+		if tag == recordTag || tag == wideTag {
+			return nil, room.in.UnreadByte()
 		}
 		if tag != messageTag {
 			return nil, fmt.Errorf("the reply has the unknown tag %q: %w", tag, content.ErrCorrupt)
 		}
-		message, err := c.messages.read(c.in, buf)
+		message, err := c.messages.read(room.in, room.out[:])
 		if err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -32,7 +31,7 @@ func sealAll(t *testing.T, data []byte) (file content.File, key Key, records [][
 	key = FileKey([]byte("secret"), tree.File)
 	fetch := content.Fetch{Address: origin.Listener.Addr().String(), File: tree.File, Count: content.Blocks(tree.Size), Patience: time.Minute}
 	if err := fetch.Do(t.Context(), origin.Client(), func(_ content.File, b content.Block) error {
-		records = append(records, key.Cipher().Seal(nil, b))
+		records = append(records, key.Cipher(tree.File).Seal(nil, b))
 		return nil
 	}); err != nil {
 		t.Fatal(err)
@@ -40,10 +39,13 @@ func sealAll(t *testing.T, data []byte) (file content.File, key Key, records [][
 	return tree.File, key, records
 }
 
+func joined(records [][]byte, first, end int) Records {
+	return Records{First: int64(first), End: int64(end), Bytes: slices.Concat(records[first:end]...)}
+}
+
 // However a long reply ends, exactly the blocks before the fault are delivered, and the next request works.
 func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), coresPerReply)))
-	data := make([]byte, (longReply+2)*content.BlockSize+5)
+	data := make([]byte, 130*content.BlockSize+5)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	file, key, records := sealAll(t, data)
 	errFull := errors.New("the reader's disk is full")
@@ -51,38 +53,40 @@ func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
 	f := startWith(t, func(ctx context.Context, req *api.ReadRequest, reply *Reply) error {
 		reply.Begin(file, key, 0)
 		if req.GetCount() == 1 {
-			return reply.Send(records[0])
+			return reply.Send(joined(records, 0, 1))
 		}
 		return (*serve.Load())(ctx, reply)
 	})
-	for _, at := range []int{0, 1, batchBlocks, batches*batchBlocks + 2, len(records) - 1} {
+	for _, at := range []int{0, 1, BatchBlocks, 6*BatchBlocks + 2, len(records) - 1} {
 		for want, rest := range map[error]func(context.Context, *Reply) error{
-			nil: func(_ context.Context, reply *Reply) error { return reply.Send(slices.Concat(records[at:]...)) },
+			nil: func(_ context.Context, reply *Reply) error { return reply.Send(joined(records, at, len(records))) },
 			errFull: func(ctx context.Context, reply *Reply) error {
-				_ = reply.Send(slices.Concat(records[at:min(at+batchBlocks, len(records))]...))
+				_ = reply.Send(joined(records, at, at+1))
 				<-reply.Waiting(ctx).Done()
 				return nil
 			},
 			content.ErrUnavailable: func(context.Context, *Reply) error { return content.ErrUnavailable },
 			content.ErrCorrupt: func(_ context.Context, reply *Reply) error {
-				damaged := slices.Concat(records[at:]...)
-				damaged[10] ^= 1
+				damaged := joined(records, at, len(records))
+				damaged.Bytes[10] ^= 1
 				return reply.Send(damaged)
 			},
 		} {
 			serve.Store(new(func(ctx context.Context, reply *Reply) error {
-				_ = reply.Send(slices.Concat(records[:at]...))
+				_ = reply.Send(joined(records, 0, at))
 				return rest(ctx, reply)
 			}))
 			f.wire.locked(func() { f.wire.sent = f.wire.sent[:0] })
 			var got []byte
 			fetch := Fetch{Address: f.node.Address, Request: &api.ReadRequest{Count: int64(len(records))}, File: file, Patience: time.Minute}
-			err := f.client.Do(t.Context(), fetch, func(_ content.File, b content.Block) error {
-				if errors.Is(want, errFull) && b.Index == int64(at) {
-					return errFull
-				}
-				got = append(got, b.Data...)
-				return nil
+			err := f.client.Do(t.Context(), fetch, func(batch Batch) error {
+				return batch.Each(func(_ content.File, b content.Block) error {
+					if errors.Is(want, errFull) && b.Index == int64(at) {
+						return errFull
+					}
+					got = append(got, b.Data...)
+					return nil
+				})
 			})
 			wantData := data[:at*content.BlockSize]
 			if want == nil {
@@ -92,23 +96,53 @@ func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
 				t.Errorf("%v at block %d: got %v after %d bytes", want, at, err, len(got))
 			}
 			fetch.Request = &api.ReadRequest{Count: 1}
-			if err := f.client.Do(t.Context(), fetch, func(content.File, content.Block) error { return nil }); err != nil {
+			if err := f.client.Do(t.Context(), fetch, func(Batch) error { return nil }); err != nil {
 				t.Errorf("after %v at block %d: %v", want, at, err)
 			}
 		}
 	}
 }
 
-func TestOnlyAFewLongRepliesGetMoreCores(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	var long LongReplies
-	short, _ := long.Join(longReply - 1)
-	first, _ := long.Join(longReply)
-	alone := first()
-	_, leave := long.Join(longReply)
-	crowded := first()
-	leave()
-	if short() || !alone || crowded || !first() {
-		t.Errorf("spare cores for a short reply %t, a long one %t, one of two %t, and that one afterwards %t", short(), alone, crowded, first())
+func TestEveryRunOfAFileThatIsPartlyInWideRecords(t *testing.T) {
+	data := make([]byte, 18*content.BlockSize+5)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	file, key, records := sealAll(t, data)
+	var wide [][]byte
+	var w content.Wide
+	if err := key.Cipher(file).Open(joined(records, 0, len(records)), func(b content.Block) error {
+		if w.Add(file.Size, b) {
+			wide = append(wide, key.Cipher(file).SealWide(nil, w))
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	f := startWith(t, func(_ context.Context, req *api.ReadRequest, reply *Reply) (err error) {
+		reply.Begin(file, key, 0)
+		for i, part := range [][2]int64{{0, 4}, {4, 8}, {8, 12}, {12, 19}} {
+			first, end := max(part[0], req.GetFirst()), min(part[1], req.GetFirst()+req.GetCount())
+			if from, count := content.WideSpan(first, end-first); first < end && i%2 == 1 {
+				err = errors.Join(err, reply.Send(Records{first, end, slices.Concat(wide[from : from+count]...), true}))
+			} else if first < end {
+				err = errors.Join(err, reply.Send(joined(records, int(first), int(end))))
+			}
+		}
+		return err
+	})
+	for first := range int64(len(records)) {
+		for end := first + 1; end <= int64(len(records)); end++ {
+			var got []byte
+			fetch := Fetch{Address: f.node.Address, Request: &api.ReadRequest{First: first, Count: end - first}, File: file, Patience: time.Hour}
+			err := f.client.Do(t.Context(), fetch, func(b Batch) error { got = append(got, b.Data...); return nil })
+			if err != nil || !bytes.Equal(got, data[first*content.BlockSize:][:content.Bytes(file.Size, first, end)]) {
+				t.Fatalf("blocks %d to %d: %d bytes, %v", first, end, len(got), err)
+			}
+			f.wire.locked(func() {
+				if extra := len(f.wire.sent) - len(got); end > 1 && extra > 450+90*int(end-first) { // the first also shook hands
+					t.Errorf("blocks %d to %d took %d bytes beside their own", first, end, extra)
+				}
+				f.wire.sent = f.wire.sent[:0]
+			})
+		}
 	}
 }

@@ -78,7 +78,7 @@ func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
 			}
 		}
 		reply.Begin(file, key, 0)
-		return reply.Send(records[0])
+		return reply.Send(joined(records, 0, 1))
 	})
 	f.data, f.file, f.key = data, file, key
 	return f
@@ -100,7 +100,7 @@ func startWith(t *testing.T, serve func(context.Context, *api.ReadRequest, *Repl
 func (f *fixture) read(patience time.Duration) error {
 	delivered := false
 	fetch := Fetch{Address: f.node.Address, Request: &api.ReadRequest{Count: 1}, File: f.file, Patience: patience}
-	err := f.client.Do(f.t.Context(), fetch, func(_ content.File, b content.Block) error {
+	err := f.client.Do(f.t.Context(), fetch, func(b Batch) error {
 		delivered = true
 		if !bytes.Equal(b.Data, f.data) {
 			f.t.Error("a wrong block was delivered")

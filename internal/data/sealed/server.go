@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -23,6 +24,7 @@ var ErrBusy = errors.New("file is in high demand")
 // Handler upgrades connections, and calls serve for each request on them. serve must authorise
 // the request, and then call Begin and send every record, or return an error.
 func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.Handler {
+	buffers := &sync.Pool{New: func() any { return new(Buffer) }}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		secure := dial.Upgraded(w, r, protocol)
 		if secure == nil {
@@ -33,12 +35,13 @@ func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.H
 		defer conn.Close()
 		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 		messages, err := newMessages(secure)
-		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages}
+		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages, buffers: buffers}
 		for buf := []byte(nil); err == nil; {
 			var req *api.ReadRequest
 			reply.extendDeadline()
 			if req, err = readRequest(secure, &buf); err == nil {
 				reply.beat = max(time.Duration(req.GetBeatMs())*time.Millisecond, minBeat)
+				reply.wide, reply.follows = narrow(req), false
 				err = reply.end(serve(r.Context(), req, reply))
 			}
 		}
@@ -53,6 +56,12 @@ type Reply struct {
 	conn     net.Conn
 	beat     time.Duration
 	extended time.Time
+	buffers  *sync.Pool
+	file     content.File
+	key      Key
+	follows  bool         // the last record sent was of the block before the next, and not wide
+	wide     bool         // the reader is of release 0.6
+	joined   content.Wide // for it
 	// waiting is what Waiting returned during this request, if it was called.
 	waiting     context.Context
 	stopWaiting context.CancelFunc
@@ -65,16 +74,35 @@ type Reply struct {
 
 // Begin names the file and its key, and says how many of the blocks were not held when asked for. It goes out together with the first records.
 func (r *Reply) Begin(f content.File, key Key, missed int64) {
-	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kindFile), uint64(f.Size))
+	r.file, r.key = f, key
+	kind := byte(kindFile)
+	if r.wide {
+		kind = kindWideFile
+		_, missed = content.WideSpan(0, missed)
+	}
+	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kind), uint64(f.Size))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), key[:]...), uint32(missed)))
+	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), key[:]...), uint32(min(missed, math.MaxUint32))))
 }
 
-// Send sends the next whole records.
-func (r *Reply) Send(records []byte) error {
+// Send sends the next blocks. It may overwrite their records.
+func (r *Reply) Send(records Records) error {
 	r.extendDeadline()
-	return r.write(nil, records)
+	switch {
+	case r.wide && records.End > records.First:
+		return r.sendWide(records)
+	case records.Wide:
+		return r.sendStoredWide(records)
+	}
+	parts := make([][]byte, 0, BatchBlocks)
+	for at, record := range records.each(r.file.Size) {
+		if r.follows {
+			record = record[:headLen(r.file.Size, at)]
+		}
+		parts, r.follows = append(parts, record), true
+	}
+	return r.write(nil, parts...)
 }
 
 // extendDeadline moves the deadline only now and then, since doing so costs as much as a small read.
@@ -85,18 +113,18 @@ func (r *Reply) extendDeadline() {
 	}
 }
 
-func (r *Reply) write(message, records []byte) error {
+func (r *Reply) write(message []byte, records ...[]byte) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.writeLocked(message, records)
+	return r.writeLocked(message, records...)
 }
 
-func (r *Reply) writeLocked(message, records []byte) error {
+func (r *Reply) writeLocked(message []byte, records ...[]byte) error {
 	if message != nil {
 		r.unsent = r.messages.seal(r.unsent, message)
 	}
 	if r.err == nil {
-		buffers := net.Buffers{r.unsent, records}
+		buffers := append(append(make(net.Buffers, 0, 1+len(records)), r.unsent), records...)
 		_, r.err = buffers.WriteTo(r.conn)
 	}
 	r.unsent = r.unsent[:0]
@@ -130,12 +158,13 @@ func (r *Reply) Waiting(ctx context.Context) context.Context {
 func (r *Reply) heartbeat(ctx context.Context) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return ctx.Err() == nil && r.conn.SetDeadline(time.Now().Add(idleLimit)) == nil && r.writeLocked([]byte{kindBeat}, nil) == nil
+	return ctx.Err() == nil && r.conn.SetDeadline(time.Now().Add(idleLimit)) == nil && r.writeLocked([]byte{kindBeat}) == nil
 }
 
 // end finishes a reply with serve's error, and returns an error if the connection is spent.
 // A last heartbeat may trail a reply; the client skips it at the start of the next.
 func (r *Reply) end(err error) error {
+	r.joined = content.Wide{}
 	if r.waiting != nil {
 		r.stopWaiting()
 		r.waiting = nil
@@ -144,8 +173,8 @@ func (r *Reply) end(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, ErrBusy):
-		return r.write([]byte{kindBusy}, nil)
+		return r.write([]byte{kindBusy})
 	default:
-		return r.write(content.AppendError([]byte{kindError}, err), nil)
+		return r.write(content.AppendError([]byte{kindError}, err))
 	}
 }

@@ -26,10 +26,11 @@ const (
 
 	messageTag = 'M'
 
-	kindFile  = 'F' // size (8 bytes), hash, key and blocks missed (4 bytes); once, before the records
-	kindBeat  = '.' // the server is alive and waiting for a block
-	kindError = 'E' // as content.AppendError writes it; ends the reply
-	kindBusy  = 'S' // ends the reply with ErrBusy
+	kindFile     = 'f' // size (8 bytes), hash, key and blocks missed (4 bytes); once, before the records
+	kindWideFile = 'F' // the same to or from release 0.6, with wide blocks missed
+	kindBeat     = '.' // the server is alive and waiting for a block
+	kindError    = 'E' // as content.AppendError writes it; ends the reply
+	kindBusy     = 'S' // ends the reply with ErrBusy
 
 	maxRequest = 64 << 10
 	// idleLimit ends a connection on which the client neither asks nor reads. It can always make another.
@@ -39,6 +40,7 @@ const (
 // messages seals or opens those of one connection, in order.
 type messages struct {
 	aead  cipher.AEAD
+	nonce nonce
 	count uint64
 }
 
@@ -54,7 +56,7 @@ func newMessages(conn *tls.Conn) (*messages, error) {
 func (m *messages) seal(b, message []byte) []byte {
 	m.count++
 	b = binary.BigEndian.AppendUint16(append(b, messageTag), uint16(len(message)+macLen))
-	return m.aead.Seal(b, nonce(m.count), message, nil)
+	return m.aead.Seal(b, m.nonce.set(ofMessage, m.count), message, nil)
 }
 
 // read reads the message whose tag has just been read, using buf.
@@ -67,7 +69,7 @@ func (m *messages) read(r io.Reader, buf []byte) ([]byte, error) {
 		return nil, err
 	}
 	m.count++
-	message, err := m.aead.Open(buf[:0], nonce(m.count), buf, nil)
+	message, err := m.aead.Open(buf[:0], m.nonce.set(ofMessage, m.count), buf, nil)
 	if err != nil || len(message) == 0 {
 		return nil, fmt.Errorf("a message was damaged on its way: %w", content.ErrCorrupt)
 	}
