@@ -78,9 +78,9 @@ func LoadShape(dir string) (Shape, error) {
 	return shape, nil
 }
 
-// spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
+// Spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
 // Each store is at a site of its own.
-func (s Shape) spec(dir string) Spec {
+func (s Shape) Spec(dir string) Spec {
 	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}}}
 	add := func(count int, format string, n Node) {
 		for i := range count {
@@ -150,7 +150,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err := shape.resolve(dir); err != nil {
 		return nil, err
 	}
-	spec := shape.spec(dir)
+	spec := shape.Spec(dir)
 	spec.leaveOutRemoved(dir)
 	if err := keepsStores(dir, before, spec); err != nil {
 		return nil, err
@@ -179,7 +179,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 
 // keepsStores refuses a new shape that lacks a store of the grid, which may have the only copies of some outputs.
 func keepsStores(dir string, before Shape, after Spec) error {
-	old := before.spec(dir)
+	old := before.Spec(dir)
 	old.leaveOutRemoved(dir)
 	for _, n := range old.Nodes {
 		if n.Role == "store" && !n.Later && !slices.ContainsFunc(after.Nodes, func(kept Node) bool { return kept.Name == n.Name }) {
@@ -232,7 +232,7 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 	if err != nil {
 		return err
 	}
-	for _, n := range before.spec(g.Dir).Nodes {
+	for _, n := range before.Spec(g.Dir).Nodes {
 		if g.Process(n.Name).Name == "" && d.Node(n.Name) != nil {
 			req := &api.SetNodeStateRequest{Name: n.Name, State: api.SetNodeStateRequest_STATE_REMOVED}
 			if _, err := admin.Admin.SetNodeState(ctx, req); err != nil {

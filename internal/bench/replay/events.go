@@ -91,7 +91,7 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 	case m.network == nil:
 		fault.Error = "left to whoever shapes the network"
 	case move.Action == scenario.Partition:
-		undo = m.network.Cut(move.Nodes, move.OneWay)
+		undo = m.network.Cut(withStores(&m.scenario.Topology, move), move.OneWay)
 	default:
 		m.network.Throttle(move.Kind, move.Target, move.Factor)
 	}
@@ -105,6 +105,17 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 		_ = flow.Sleep(ctx, time.Until(began.Add(scenario.Seconds(move.DurationS))))
 		undo()
 	})
+}
+
+// withStores adds to a partition's nodes the stores that stand in its site or region.
+func withStores(t *scenario.Topology, move scenario.Move) []string {
+	inside := slices.Clone(move.Nodes)
+	for _, s := range t.RegionalStores {
+		if move.Kind == scenario.KindSite && s.Site == move.Target || move.Kind == scenario.KindRegion && t.SiteRegions()[s.Site] == move.Target {
+			inside = append(inside, s.Name)
+		}
+	}
+	return inside
 }
 
 func (p *process) act(move scenario.Move) error {

@@ -50,6 +50,9 @@ func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []no
 	for i := range scenario.Stores {
 		add(scenario.KindStore, scenario.StoreName(i), "", fmt.Sprintf("central-%d", i))
 	}
+	for _, s := range t.RegionalStores {
+		add(scenario.KindStore, s.Name, t.SiteRegions()[s.Site], s.Site)
+	}
 	for _, r := range t.Regions {
 		for _, c := range r.CacheNodes {
 			add(scenario.KindCache, c.Name, r.Name, "", "--size", strconv.FormatInt(c.Bytes, 10)+"B", "--access-log", accessLog(out, c.Name))

@@ -84,6 +84,9 @@ func New(t *scenario.Topology) *Network {
 	for i := range scenario.Stores {
 		limit(scenario.KindStore, scenario.StoreName(i), t.StoreBytesPerS, 1)
 	}
+	for _, s := range t.RegionalStores {
+		limit(scenario.KindStore, s.Name, t.StoreBytesPerS, 1)
+	}
 	for _, o := range t.Origins {
 		limit(scenario.KindOrigin, o.Name, o.EgressBytesPerS, 1)
 	}
@@ -228,7 +231,7 @@ func (n *Network) roundTripMs(a, b Host) float64 {
 }
 
 func (p *path) blocked(c *conditions) bool {
-	if c.frozen && p.to.Region != "" && len(p.pacers) > 0 {
+	if c.frozen && p.to.Region != "" && p.to.Kind != scenario.KindStore && len(p.pacers) > 0 {
 		return true
 	}
 	return slices.ContainsFunc(c.cuts, func(c *cut) bool {

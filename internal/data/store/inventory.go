@@ -70,7 +70,10 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if others := r.URL.Query()["ask"]; len(others) > 0 {
 		answer.Others = s.askFor(beat.Follow(r.Context()), others, ids)
 	}
-	if len(ids) == 0 {
+	if r.URL.Query().Has("brief") {
+		status := s.status()
+		answer.Standing = &storeclient.Standing{Status: &api.NodeStatus{UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, Full: status.Full}}
+	} else if len(ids) == 0 {
 		ticket := r.URL.Query().Get("read")
 		read := ticket != "" && s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
 		answer.Standing = s.standing()

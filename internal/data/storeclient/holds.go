@@ -87,6 +87,11 @@ func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, id
 	return c.holds(ctx, token, stores, ids, "")
 }
 
+// Greet asks the stores for no more than their generations and their room.
+func (c *Client) Greet(ctx context.Context, token string, stores []*api.Node) map[string]Holding {
+	return c.holds(ctx, token, stores, nil, "?brief=1")
+}
+
 // Inspect asks the stores how they stand, and has each read its disk once for a ticket: all its copies if it is small or deep is set.
 func (c *Client) Inspect(ctx context.Context, token string, stores []*api.Node, ticket string, deep bool) map[string]Holding {
 	query := "?read=" + url.QueryEscape(ticket)

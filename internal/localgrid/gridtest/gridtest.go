@@ -103,6 +103,23 @@ func PrepareCentre(t testing.TB, matchmakers, stores int) *Grid {
 	return g.adopt()
 }
 
+// PrepareBehind makes a grid whose nodes each call out through a proxy, and starts none of them.
+func PrepareBehind(t testing.TB, shape localgrid.Shape, proxy func(node string) string) *Grid {
+	t.Helper()
+	g, dir := &Grid{t: t, program: Build(t), Archive: t.TempDir(), Work: t.TempDir()}, t.TempDir()
+	shape.Archive, shape.AnyUser = g.Archive, true
+	spec := shape.Spec(dir)
+	spec.Program = []string{g.program}
+	for i, n := range spec.Nodes {
+		spec.Nodes[i].Proxy = proxy(n.Name)
+	}
+	var err error
+	if g.Grid, err = localgrid.Prepare(dir, spec); err != nil {
+		t.Fatal(err)
+	}
+	return g.adopt()
+}
+
 // adopt has the grid end with the test, and gives it an admin.
 func (g *Grid) adopt() *Grid {
 	t := g.t
