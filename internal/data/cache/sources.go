@@ -12,6 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
@@ -122,15 +123,19 @@ func local(err error) bool {
 
 // sources lists the servers that may have a file, best first.
 func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
-	u, role := c.origins, api.Role_ROLE_ORIGIN
+	d := c.node.Directory()
 	if entry.GetObject() != "" {
-		u, role = c.stores, api.Role_ROLE_STORE
+		return c.stores, c.stores.bestFirst(entry, placement.Sources(d, c.node.Region, entry.GetRegions(), entry.GetObject()), c.patience())
 	}
 	// All regions prefer the same origin for a file, so that only one has to hash it. Those that had no copy when it was added may have one now.
-	servers = content.Owners(entry.GetId(), c.node.Directory().Servers(role, ""))
+	servers = content.Owners(entry.GetId(), d.Servers(api.Role_ROLE_ORIGIN, ""))
 	others := slices.DeleteFunc(slices.Clone(servers), holds(entry))
 	holders := slices.DeleteFunc(servers, func(n *api.Node) bool { return slices.Contains(others, n) })
-	return u, u.costs.cheapestFirst(entry.GetId(), u.failed.Prefer(append(holders, others...), c.patience()))
+	return c.origins, c.origins.bestFirst(entry, append(holders, others...), c.patience())
+}
+
+func (u *upstream) bestFirst(entry *api.File, servers []*api.Node, patience time.Duration) []*api.Node {
+	return u.costs.cheapestFirst(entry.GetId(), u.failed.Prefer(servers, patience))
 }
 
 // holds tells the servers that are expected to have a file.
@@ -148,6 +153,9 @@ func lastHope(entry *api.File, servers []*api.Node, i int) bool {
 func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) error {
 	f.MayWiden = r.widened // or else the rest of a wide block would be fetched again
 	return c.trySources(r.entry, func(u *upstream, server *api.Node, last bool) error {
+		if u == c.stores && placement.To(server, c.node.Region) == placement.Near {
+			return c.fetchNearby(u, server, f, last, r, deliver)
+		}
 		return c.crossWhenReady(u, server, f, last, r, deliver)
 	})
 }
@@ -236,6 +244,18 @@ func (c *Cache) originPatience() time.Duration {
 	return max(c.node.Directory().Lease()/4, minOriginPatience)
 }
 
+// stillWanted says why a run whose turn has come should not be asked for, if so. failed says that its server has failed another meanwhile.
+func (c *Cache) stillWanted(r *run, failed bool) error {
+	// The new owner may have the same blocks in its own queue, since this cache had none to lend when it asked.
+	if owner, _ := c.members.around(r.entry.GetId()); owner != nil && !r.forHash {
+		return errNotOwner
+	}
+	if failed {
+		return errPassedOver // or every run in the queue would sit out the same silence in turn
+	}
+	return nil
+}
+
 // cross requests what remains of a run over the link, in its turn, and avoids a server that fails.
 // last says that no other could be asked.
 func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
@@ -246,12 +266,8 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	if err != nil {
 		return err
 	}
-	// The new owner may have the same blocks in its own queue, since this cache had none to lend when it asked.
-	if owner, _ := c.members.around(r.entry.GetId()); owner != nil && !r.forHash {
-		return errNotOwner
-	}
-	if trusted && !last && u.failed.Avoided(server.GetAddress()) {
-		return errPassedOver // or every run in the queue would sit out the same silence in turn
+	if err := c.stillWanted(r, trusted && !last && u.failed.Avoided(server.GetAddress())); err != nil {
+		return err
 	}
 	r.launch()
 	admitted := time.Now()

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"example.org/tess/api"
@@ -39,6 +40,7 @@ var (
 
 // upstream reaches the servers of one role outside the region.
 type upstream struct {
+	nearby  *semaphore.Weighted // the runs that are out to servers of the region itself
 	node    *node.Node
 	role    api.Role
 	link    *link
@@ -57,7 +59,7 @@ type source struct {
 
 func newUpstream(n *node.Node, role api.Role, l *link) *upstream {
 	probes := &http.Client{Transport: n.Dialer.Bulk(role)}
-	return &upstream{node: n, role: role, link: l, failed: liveness.NewClient(probes)}
+	return &upstream{nearby: semaphore.NewWeighted(nearbyRuns), node: n, role: role, link: l, failed: liveness.NewClient(probes)}
 }
 
 // probeSources has the servers that failed probed while the link is idle too, so that the next run need not pass over one that is back.
