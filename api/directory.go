@@ -38,6 +38,16 @@ func (d *Directory) Region(name string) *Region {
 	return nil
 }
 
+// SharedLink returns the one that a region is behind, or nil.
+func (d *Directory) SharedLink(region string) *SharedLink {
+	for _, l := range d.GetLayout().GetSharedLinks() {
+		if slices.Contains(l.GetRegions(), region) {
+			return l
+		}
+	}
+	return nil
+}
+
 // Servers lists the servers of a role in name order: those of one region, or all if region is empty.
 func (d *Directory) Servers(role Role, region string) []*Node {
 	var nodes []*Node

@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{35, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -285,6 +285,7 @@ type Layout struct {
 	Groups        []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	Login         *Provider              `protobuf:"bytes,6,opt,name=login,proto3" json:"login,omitempty"`
+	SharedLinks   []*SharedLink          `protobuf:"bytes,7,rep,name=shared_links,json=sharedLinks,proto3" json:"shared_links,omitempty"`
 	Destinations  []*Destination         `protobuf:"bytes,270,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -362,6 +363,13 @@ func (x *Layout) GetLogin() *Provider {
 	return nil
 }
 
+func (x *Layout) GetSharedLinks() []*SharedLink {
+	if x != nil {
+		return x.SharedLinks
+	}
+	return nil
+}
+
 func (x *Layout) GetDestinations() []*Destination {
 	if x != nil {
 		return x.Destinations
@@ -421,17 +429,79 @@ func (x *Region) GetLinkBytesPerS() float64 {
 	return 0
 }
 
+// SharedLink is one that several regions' traffic crosses, beyond their own links, as over an ocean.
+type SharedLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	LinkBytesPerS float64                `protobuf:"fixed64,2,opt,name=link_bytes_per_s,json=linkBytesPerS,proto3" json:"link_bytes_per_s,omitempty"` // the operator's cap on them together, each way
+	Regions       []string               `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`                                        // a region is behind at most one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedLink) Reset() {
+	*x = SharedLink{}
+	mi := &file_api_grid_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedLink) ProtoMessage() {}
+
+func (x *SharedLink) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
+func (*SharedLink) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SharedLink) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SharedLink) GetLinkBytesPerS() float64 {
+	if x != nil {
+		return x.LinkBytesPerS
+	}
+	return 0
+}
+
+func (x *SharedLink) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	LinkBytesPerS float64                `protobuf:"fixed64,3,opt,name=link_bytes_per_s,json=linkBytesPerS,proto3" json:"link_bytes_per_s,omitempty"` // what its pilots can read together; 0 is unknown
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +513,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +526,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{4}
+	return file_api_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Site) GetName() string {
@@ -473,6 +543,13 @@ func (x *Site) GetRegion() string {
 	return ""
 }
 
+func (x *Site) GetLinkBytesPerS() float64 {
+	if x != nil {
+		return x.LinkBytesPerS
+	}
+	return 0
+}
+
 type OriginLimit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -483,7 +560,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +572,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +585,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{5}
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -536,7 +613,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +625,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +638,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Group) GetName() string {
@@ -605,7 +682,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +694,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +707,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -733,7 +810,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +822,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +835,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -818,7 +895,7 @@ type GetProviderRequest struct {
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +907,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +920,7 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 type ExchangeRequest struct {
@@ -856,7 +933,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +945,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +958,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -910,7 +987,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +999,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1012,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -971,7 +1048,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1060,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1073,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Key) GetAudience() string {
@@ -1036,7 +1113,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1125,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1138,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1134,7 +1211,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1223,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1236,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1218,7 +1295,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1307,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1320,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1304,7 +1381,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1316,7 +1393,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1329,7 +1406,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1441,7 +1518,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1530,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1543,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1499,7 +1576,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1588,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1601,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1545,7 +1622,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1634,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1647,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1606,7 +1683,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1695,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1708,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1670,7 +1747,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1759,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1772,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 type ApplyRequest struct {
@@ -1708,7 +1785,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1797,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1810,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1759,7 +1836,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1848,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1861,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1810,7 +1887,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1899,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1912,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -1904,7 +1981,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1993,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2006,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -1954,7 +2031,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2043,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2056,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 type ListTokensResponse struct {
@@ -1992,7 +2069,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2081,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2094,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2048,7 +2125,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +2137,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +2150,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2126,7 +2203,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2215,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2228,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Person) GetName() string {
@@ -2206,7 +2283,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2295,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2308,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -2256,7 +2333,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2268,7 +2345,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2281,7 +2358,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 type RevokeRequest struct {
@@ -2298,7 +2375,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2310,7 +2387,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2323,7 +2400,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -2390,7 +2467,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2479,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2492,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 type SetNodeStateRequest struct {
@@ -2428,7 +2505,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2517,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2530,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -2478,7 +2555,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2490,7 +2567,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2503,7 +2580,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 type RotateKeyRequest struct {
@@ -2516,7 +2593,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2528,7 +2605,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2541,7 +2618,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2567,7 +2644,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2656,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2592,7 +2669,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2625,21 +2702,28 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\xc3\x02\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\xfb\x02\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
 	"\aorigins\x18\x03 \x03(\v2\x14.tess.v1.OriginLimitR\aorigins\x12&\n" +
 	"\x06groups\x18\x04 \x03(\v2\x0e.tess.v1.GroupR\x06groups\x12-\n" +
 	"\bsettings\x18\x05 \x01(\v2\x11.tess.v1.SettingsR\bsettings\x12'\n" +
-	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\x129\n" +
+	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\x126\n" +
+	"\fshared_links\x18\a \x03(\v2\x13.tess.v1.SharedLinkR\vsharedLinks\x129\n" +
 	"\fdestinations\x18\x8e\x02 \x03(\v2\x14.tess.v1.DestinationR\fdestinations\"E\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
-	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\"2\n" +
+	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\"c\n" +
+	"\n" +
+	"SharedLink\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
+	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\x12\x18\n" +
+	"\aregions\x18\x03 \x03(\tR\aregions\"[\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06region\x18\x02 \x01(\tR\x06region\"N\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12'\n" +
+	"\x10link_bytes_per_s\x18\x03 \x01(\x01R\rlinkBytesPerS\"N\n" +
 	"\vOriginLimit\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x12egress_bytes_per_s\x18\x02 \x01(\x01R\x0fegressBytesPerS\"U\n" +
@@ -2846,112 +2930,114 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
 	(*Node)(nil),                   // 2: tess.v1.Node
 	(*Layout)(nil),                 // 3: tess.v1.Layout
 	(*Region)(nil),                 // 4: tess.v1.Region
-	(*Site)(nil),                   // 5: tess.v1.Site
-	(*OriginLimit)(nil),            // 6: tess.v1.OriginLimit
-	(*Group)(nil),                  // 7: tess.v1.Group
-	(*Settings)(nil),               // 8: tess.v1.Settings
-	(*Provider)(nil),               // 9: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 10: tess.v1.GetProviderRequest
-	(*ExchangeRequest)(nil),        // 11: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 12: tess.v1.Invitation
-	(*Key)(nil),                    // 13: tess.v1.Key
-	(*JoinRequest)(nil),            // 14: tess.v1.JoinRequest
-	(*Grant)(nil),                  // 15: tess.v1.Grant
-	(*Identity)(nil),               // 16: tess.v1.Identity
-	(*NodeStatus)(nil),             // 17: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 18: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 19: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 20: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 21: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 22: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 23: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 24: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 25: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 26: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 27: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 28: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 29: tess.v1.IssuedToken
-	(*Person)(nil),                 // 30: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 31: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 32: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 33: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 34: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 35: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 36: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 37: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 38: tess.v1.RotateKeyResponse
-	nil,                            // 39: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 40: tess.v1.Role
-	(*Destination)(nil),            // 41: tess.v1.Destination
-	(*Claims)(nil),                 // 42: tess.v1.Claims
+	(*SharedLink)(nil),             // 5: tess.v1.SharedLink
+	(*Site)(nil),                   // 6: tess.v1.Site
+	(*OriginLimit)(nil),            // 7: tess.v1.OriginLimit
+	(*Group)(nil),                  // 8: tess.v1.Group
+	(*Settings)(nil),               // 9: tess.v1.Settings
+	(*Provider)(nil),               // 10: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 11: tess.v1.GetProviderRequest
+	(*ExchangeRequest)(nil),        // 12: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 13: tess.v1.Invitation
+	(*Key)(nil),                    // 14: tess.v1.Key
+	(*JoinRequest)(nil),            // 15: tess.v1.JoinRequest
+	(*Grant)(nil),                  // 16: tess.v1.Grant
+	(*Identity)(nil),               // 17: tess.v1.Identity
+	(*NodeStatus)(nil),             // 18: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 19: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 20: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 21: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 22: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 23: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 24: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 25: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 26: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 27: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 28: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 29: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 30: tess.v1.IssuedToken
+	(*Person)(nil),                 // 31: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 32: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 33: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 34: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 35: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 36: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 37: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 38: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 39: tess.v1.RotateKeyResponse
+	nil,                            // 40: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 41: tess.v1.Role
+	(*Destination)(nil),            // 42: tess.v1.Destination
+	(*Claims)(nil),                 // 43: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	40, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	41, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	41, // 9: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	40, // 10: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	1,  // 11: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	40, // 12: tess.v1.Grant.role:type_name -> tess.v1.Role
-	13, // 13: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 14: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	15, // 15: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	39, // 16: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	17, // 17: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 18: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 19: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 20: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	40, // 21: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	29, // 22: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	30, // 23: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	42, // 24: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 25: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	14, // 26: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	18, // 27: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	20, // 28: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	22, // 29: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	23, // 30: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	25, // 31: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	27, // 32: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	30, // 33: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	31, // 34: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	33, // 35: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	35, // 36: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	37, // 37: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	10, // 38: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	11, // 39: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	15, // 40: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	19, // 41: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	21, // 42: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 43: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	24, // 44: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	26, // 45: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	28, // 46: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	30, // 47: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	32, // 48: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	34, // 49: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	36, // 50: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	38, // 51: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	9,  // 52: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	26, // 53: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	40, // [40:54] is the sub-list for method output_type
-	26, // [26:40] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	6,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	7,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	8,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	9,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	10, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	5,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	42, // 10: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	41, // 11: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	1,  // 12: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	41, // 13: tess.v1.Grant.role:type_name -> tess.v1.Role
+	14, // 14: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 15: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	16, // 16: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	40, // 17: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	18, // 18: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 19: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 20: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 21: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	41, // 22: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	30, // 23: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	31, // 24: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	43, // 25: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 26: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	15, // 27: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	19, // 28: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	21, // 29: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	23, // 30: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	24, // 31: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	26, // 32: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	28, // 33: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	31, // 34: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	32, // 35: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	34, // 36: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	36, // 37: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	38, // 38: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	11, // 39: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	12, // 40: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	16, // 41: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	20, // 42: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	22, // 43: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 44: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	25, // 45: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	27, // 46: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	29, // 47: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	31, // 48: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	33, // 49: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	35, // 50: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	37, // 51: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	39, // 52: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	10, // 53: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	27, // 54: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	41, // [41:55] is the sub-list for method output_type
+	27, // [27:41] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2961,7 +3047,7 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[32].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[33].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -2972,7 +3058,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
