@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,7 +30,7 @@ func testdata(t *testing.T, name string) string {
 }
 
 // The files are from scikit-hep-testdata.
-func TestUprootSumsPublicFiles(t *testing.T) {
+func TestUprootAndRDataFrameSumPublicFiles(t *testing.T) {
 	samples := os.Getenv("HEP_SAMPLES")
 	if samples == "" {
 		t.Skip("set HEP_SAMPLES to a folder with the files named here")
@@ -49,9 +50,17 @@ func TestUprootSumsPublicFiles(t *testing.T) {
 		g.Write(g.Archive, want.file, data)
 		dataset := fmt.Sprint("sample", i)
 		g.Run("dataset", "add", dataset, want.file)
-		for _, stream := range [][2]string{{"--stream=false", "--whole-reads=false"}, {"--stream", "--whole-reads=false"}, {"--stream", "--whole-reads"}} {
-			task := g.Run("submit", "--wait", "--dataset", dataset, stream[0], stream[1], "--send", testdata(t, "column.py"),
-				"--", prefix+"/bin/python", "column.py", "{input}", want.object, want.column)
+		tasks := map[string]string{}
+		for _, way := range []string{
+			"column.py --stream=false", "column.py --stream", "column.py --stream --whole-reads", "column.py --stream=root", "column.py --stream=file",
+			"frame.py --stream=root", "frame.py --stream=file",
+		} {
+			words := strings.Fields(way)
+			tasks[way] = g.Run(slices.Concat([]string{"submit", "--dataset", dataset, "--send", testdata(t, words[0]), "--env", "PATH=" + prefix + "/bin:/usr/bin:/bin"},
+				words[1:], []string{"--", "python", words[0], "{input}", want.object, want.column})...)
+		}
+		for stream, task := range tasks {
+			g.Run("wait", task)
 			var count int
 			var sum float64
 			_, err := fmt.Sscan(g.Run("logs", "--stdout", task), &count, &sum)
@@ -62,16 +71,18 @@ func TestUprootSumsPublicFiles(t *testing.T) {
 	}
 }
 
-func TestROOTReadsAWideFileOverHTTP(t *testing.T) {
+func TestROOTReadsLittleOfAWideFile(t *testing.T) {
 	g, prefix := physicsGrid(t)
 	want, err := exec.Command(prefix+"/bin/python", testdata(t, "wide.py"), g.Archive+"/wide.root").Output()
 	must(t, err)
 	info, err := os.Stat(g.Archive + "/wide.root")
 	must(t, err)
 	g.Run("dataset", "add", "wide", "wide.root")
-	for reader, setting := range map[string]string{"TDavixFile": "", "TWebFile": "Davix.UseOldClient: yes"} {
-		g.Write(g.Work, ".rootrc", []byte(setting+"\n"))
-		task := g.Run("submit", "--wait", "--dataset", "wide", "--stream", "--send", testdata(t, "sum.C"), "--send", ".rootrc",
+	for reader, way := range map[string]struct{ form, setting string }{
+		"TDavixFile": {"http", ""}, "TWebFile": {"http", "Davix.UseOldClient: yes"}, "TNetXNGFile": {"root", ""}, "TFile": {"file", ""},
+	} {
+		g.Write(g.Work, ".rootrc", []byte(way.setting+"\n"))
+		task := g.Run("submit", "--wait", "--dataset", "wide", "--stream="+way.form, "--send", testdata(t, "sum.C"), "--send", ".rootrc",
 			"--env", "PATH="+prefix+"/bin:/usr/bin:/bin", "--", "root", "-l", "-b", "-q", `sum.C("{input}")`)
 		got, used := g.Run("logs", "--stdout", task), g.Run("logs", "--stderr", task)
 		if !strings.Contains(got+"\n", string(want)) || !strings.Contains(used, reader) {
@@ -79,7 +90,7 @@ func TestROOTReadsAWideFileOverHTTP(t *testing.T) {
 		}
 		read := attempts(t, g, task, 0)[0].GetUsage().GetReadBytes()
 		t.Logf("%s: %d of %d bytes", used, read, info.Size())
-		if read == 0 || read > info.Size()/10 {
+		if read == 0 || read > info.Size()/10 && (way.form != "file" || hasFuse(t, g)) {
 			t.Errorf("%s fetched %d of %d bytes for a 25th of the branches", reader, read, info.Size())
 		}
 	}

@@ -37,13 +37,18 @@ type Mount struct {
 
 // NewMount serves a mounted FUSE device, which the caller may then close. pending lists the signals that wait for a reader's thread.
 func NewMount(device *os.File, pending func(thread uint32) []syscall.Signal) (*Mount, error) {
+	return newMount(device, pending, fuse.CAP_DIRECT_IO_ALLOW_MMAP)
+}
+
+// newMount with a mapsDirect of 0 does as on a kernel that lacks that.
+func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, mapsDirect uint64) (*Mount, error) {
 	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
 	m, forever := &Mount{root: &fs.Inode{}, pending: pending, flags: fuse.FOPEN_KEEP_CACHE}, 1000*time.Hour // no name is used twice
 	opts := &fs.Options{EntryTimeout: &forever, AttrTimeout: &forever, MountOptions: fuse.MountOptions{
-		MaxWrite: extentBytes, MaxReadAhead: mappedAhead, ExtraCapabilities: fuse.CAP_DIRECT_IO_ALLOW_MMAP,
+		MaxWrite: extentBytes, MaxReadAhead: mappedAhead, ExtraCapabilities: mapsDirect,
 		SyncRead:      true, // or a read of pages would be nobody's, and hear of no signal
 		DisableXAttrs: true, DisableSplice: true, Logger: log.New(io.Discard, "", 0),
 	}}
@@ -52,7 +57,7 @@ func NewMount(device *os.File, pending func(thread uint32) []syscall.Signal) (*M
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
 	// Past the kernel's cache a read comes whole, and as it was asked. Before Linux 6.6 such a file could not be mapped.
-	if server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0 {
+	if server.KernelSettings().Flags64()&mapsDirect != 0 {
 		m.flags |= fuse.FOPEN_DIRECT_IO
 	}
 	go server.Serve()
@@ -158,8 +163,9 @@ func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset
 	g := resp.gather([]part{p}, aheadBytes)
 	defer g.close()
 	h.follow(&r.extents, p.span)
-	if g.await(ctx) != nil || resp.isLate() {
+	if g.await(ctx) != nil || ctx.Err() != nil || resp.isLate() {
 		if caller, _ := fuse.FromContext(ctx); f.mount.interrupted(g, caller.Pid) {
+			r.extents.want(p) // or a reader with a timer would never get it
 			resp.stopWaiting()
 			resp.end(false)
 			return nil, unix.EINTR

@@ -8,7 +8,8 @@ import uproot
 
 
 def total(path: str, name: str, column: str) -> tuple[int, float]:
-    with uproot.open({path: name}) as events:
+    handler = uproot.XRootDSource if path.startswith("root:") else None  # its default needs one more package
+    with uproot.open({path: name}, handler=handler) as events:
         values = ak.to_numpy(ak.flatten(events[column].array(), axis=None))
     return len(values), float(values.astype(np.float64).sum())
 

@@ -1,0 +1,114 @@
+package job
+
+import (
+	"context"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
+)
+
+func needFuse(t *testing.T, m *machine) {
+	if why := m.runner.cfg.Sandboxes.Fuse(); why != nil {
+		t.Skip(why)
+	}
+}
+
+func streaming(b *api.Binding, as api.StreamAs, inputs ...*api.Input) *api.Binding {
+	b.Program.SetStreaming(as)
+	b.Inputs = inputs
+	return b
+}
+
+func TestStreamedFilesHaveTheSamePathsWithAndWithoutFuse(t *testing.T) {
+	t.Parallel()
+	for name, lacks := range map[string]bool{"fuse": false, "copies": true} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t, noStallCounts, func(box *sandbox.Config, _ *Config) { box.NoFuse = lacks })
+			if !lacks {
+				needFuse(t, m)
+			}
+			b := streaming(shell(`echo ${1##*/in/} $(ls "${1%/*/*}") $(wc -c <"$1") $(tail -c 2 "$1")`, "{input}"), api.StreamAs_STREAM_AS_FILE,
+				m.input("x/a", strings.Repeat("A", 10<<20)), m.input("y/a", "BC"), m.input("empty", ""))
+			for range 2 { // the second has the first's sandbox
+				o := m.run(b)
+				o.gives(map[string]string{"stdout": "0/a 0 10485760 AA\n1/a 1 2 BC\n2/empty 2 0\n"})
+				if read := o.GetUsage().GetReadBytes(); read > 1<<20 != lacks {
+					t.Errorf("%d bytes were fetched", read)
+				}
+			}
+		})
+	}
+}
+
+func TestAProgramThatStaysUpGetsEachJobsOwnStreamedFile(t *testing.T) {
+	m := newMachine(t, noStallCounts)
+	needFuse(t, m)
+	b := staying(m, `cat "$input" >out`)
+	for _, data := range []string{"first", "2nd"} {
+		m.run(streaming(b, api.StreamAs_STREAM_AS_FILE, m.input("a", data))).gives(map[string]string{"out": data})
+	}
+}
+
+// late is a source that gives nothing until some time after its first request.
+type late struct {
+	*machine
+	by    time.Duration
+	until time.Time
+}
+
+func (l *late) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	l.mu.Lock()
+	if l.until.IsZero() {
+		l.until = time.Now().Add(l.by)
+	}
+	l.mu.Unlock()
+	select {
+	case <-time.After(time.Until(l.until)):
+		return l.machine.Copy(ctx, w, in, offset, length)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Each reader gives up after LIMIT seconds, and the script around it then exits 0.
+func TestNoWayOfStreamingCommitsAShortAnswer(t *testing.T) {
+	t.Parallel()
+	const goesOn = `XRD_TIMEOUTRESOLUTION=1 python -c 'import os, sys, time; from XRootD import client; f = client.File(); f.open(sys.argv[1])
+os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); time.sleep(2); f.close()' $1 $LIMIT`
+	hep := os.Getenv("HEP_PREFIX")
+	for name, way := range map[string]struct {
+		as     api.StreamAs
+		script string
+	}{
+		"curl":   {api.StreamAs_STREAM_AS_HTTP, `curl -s --max-time $LIMIT $1`},
+		"cat":    {api.StreamAs_STREAM_AS_FILE, `timeout $LIMIT cat $1`},
+		"xrdcp":  {api.StreamAs_STREAM_AS_ROOT, `timeout $LIMIT xrdcp -s $1 -`},
+		"python": {api.StreamAs_STREAM_AS_ROOT, goesOn},
+	} {
+		t.Run(name, func(t *testing.T) {
+			needCurl(t)
+			if way.as == api.StreamAs_STREAM_AS_ROOT && hep == "" {
+				t.Skip("set HEP_PREFIX to a conda environment with xrootd")
+			}
+			m := newMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = strings.Fields(hep) })
+			if way.as == api.StreamAs_STREAM_AS_FILE {
+				needFuse(t, m)
+			}
+			b := streaming(shell(way.script+" | wc -c", "{input}"), way.as, m.input("a", "0123456789"))
+			run := func(limit string, delay time.Duration) outcome {
+				b.Program.Env = map[string]string{"LIMIT": limit, "PATH": hep + "/bin:/usr/bin:/bin"}
+				m.runner.cfg.Source = &late{machine: m, by: delay}
+				return m.run(b)
+			}
+			run("600", 3*time.Second).gives(map[string]string{"stdout": "10\n"})
+			run("5", 7*time.Second).ends(machineAtFault, "gave up on a read")
+			clear(m.files)
+			run("600", 0).ends(api.Outcome_OUTCOME_INPUT_UNAVAILABLE, "")
+		})
+	}
+}

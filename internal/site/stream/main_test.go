@@ -1,0 +1,9 @@
+package stream
+
+import (
+	"testing"
+
+	"example.org/tess/internal/platform/waittest"
+)
+
+func TestMain(m *testing.M) { waittest.Overlap(m, 6) }
