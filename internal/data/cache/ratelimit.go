@@ -1,9 +1,11 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -24,12 +27,14 @@ const (
 	paceBurst = 50 * time.Millisecond
 )
 
-// pacer keeps one direction of the region's link under its operator's cap. One cache keeps the schedule for all, so
+// pacer keeps one direction of a link under its operator's cap. One cache keeps the schedule for all, so
 // that any cache can have the whole link while the others are idle.
 type pacer struct {
-	members *members
+	keepers keepers
+	client  *http.Client
 	path    string
 	limit   func() float64 // bytes a second, or 0 for none
+	beyond  *pacer         // of the link that the region shares with others, if this is that of its own
 
 	mu sync.Mutex
 	// credit was scheduled for this cache and never came, as when an origin was down.
@@ -38,14 +43,32 @@ type pacer struct {
 	all, urgent rate.Limiter
 }
 
+// keepers are the caches that would keep a link's schedule in this one's place.
+type keepers interface {
+	trustedBefore() []*api.Node
+	doubt(*api.Node)
+}
+
 func newPacer(n *node.Node, m *members, path string) *pacer {
-	p := &pacer{members: m, path: path, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
-	n.Handle("POST "+path, p, auth.Data, api.Role_ROLE_CACHE)
-	return p
+	shared := &pacer{keepers: &neighbours{node: n, own: m, silent: liveness.NewClient(m.client)}, client: m.client, path: path + "-shared"}
+	shared.limit = func() float64 { return n.Directory().SharedLink(n.Region).GetLinkBytesPerS() }
+	own := &pacer{keepers: m, client: m.client, path: path, beyond: shared}
+	own.limit = func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }
+	for _, p := range []*pacer{own, shared} {
+		n.Handle("POST "+p.path, p, auth.Data, api.Role_ROLE_CACHE)
+	}
+	return own
 }
 
 // wait returns when bytes may cross.
-func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) error {
+func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) (err error) {
+	for ; p != nil && err == nil; p = p.beyond {
+		err = p.waitHere(ctx, bytes, urgent)
+	}
+	return err
+}
+
+func (p *pacer) waitHere(ctx context.Context, bytes int64, urgent bool) error {
 	if p.limit() == 0 {
 		return nil
 	}
@@ -65,6 +88,9 @@ func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) error {
 
 // refund keeps bytes that were waited for and did not come, for the next runs.
 func (p *pacer) refund(bytes int64) {
+	if p.beyond != nil {
+		p.beyond.refund(bytes)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.credit = min(p.credit+bytes, max(int64(p.limit()/4), 2*minWindow))
@@ -72,12 +98,12 @@ func (p *pacer) refund(bytes int64) {
 
 // reserve asks the first member that answers. While caches cannot reach each other, each has the whole cap.
 func (p *pacer) reserve(ctx context.Context, bytes int64, urgent bool) time.Duration {
-	for _, keeper := range p.members.trustedBefore() {
+	for _, keeper := range p.keepers.trustedBefore() {
 		wait, err := p.ask(ctx, keeper, bytes, urgent)
 		if err == nil {
 			return wait
 		}
-		p.members.doubt(keeper)
+		p.keepers.doubt(keeper)
 	}
 	return p.schedule(bytes, urgent)
 }
@@ -90,7 +116,7 @@ func (p *pacer) ask(ctx context.Context, keeper *api.Node, bytes int64, urgent b
 	if err != nil {
 		return 0, err
 	}
-	resp, err := p.members.client.Do(req)
+	resp, err := p.client.Do(req)
 	if err != nil {
 		return 0, err
 	}
@@ -134,3 +160,28 @@ func book(l *rate.Limiter, limit float64, bytes int64) time.Duration {
 	l.SetBurstAt(now, burst)
 	return wait
 }
+
+// neighbours are the keepers of a link that regions share: a few caches of each region that is listed before this one, and then its own.
+type neighbours struct {
+	node   *node.Node
+	own    *members
+	silent *liveness.Client
+}
+
+// keepersPerRegion bounds the time that a region which is cut off costs the others.
+const keepersPerRegion = 2
+
+func (b *neighbours) trustedBefore() (before []*api.Node) {
+	d := b.node.Directory()
+	for _, region := range d.SharedLink(b.node.Region).GetRegions() {
+		if region == b.node.Region {
+			break
+		}
+		caches := slices.SortedFunc(slices.Values(d.Servers(api.Role_ROLE_CACHE, region)), func(x, y *api.Node) int { return cmp.Compare(x.GetName(), y.GetName()) })
+		before = append(before, caches[:min(len(caches), keepersPerRegion)]...)
+	}
+	before = b.silent.Prefer(append(before, b.own.trustedBefore()...), time.Second)
+	return slices.DeleteFunc(before, func(n *api.Node) bool { return b.silent.Avoided(n.GetAddress()) })
+}
+
+func (b *neighbours) doubt(n *api.Node) { b.silent.Avoid(n.GetAddress(), b.node.Directory().Lease()/2) }

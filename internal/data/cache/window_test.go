@@ -140,7 +140,7 @@ func TestASlowSourceLeavesTheRestOfTheLinkToOthers(t *testing.T) {
 
 func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pacer{members: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
+		p := &pacer{keepers: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
 		began := time.Now()
 		for range 100 {
 			must(t, p.wait(t.Context(), 100_000, false))

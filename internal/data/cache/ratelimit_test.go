@@ -1,0 +1,43 @@
+package cache
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/cacheclient"
+)
+
+func TestRegionsBehindOneLinkShareItsCapAndOutliveItsKeeper(t *testing.T) {
+	l := newLoan(t, longLease, "l0", "l1")
+	layout := proto.CloneOf(l.Directory().GetLayout())
+	layout.SharedLinks = []*api.SharedLink{{Name: "ocean", LinkBytesPerS: 40 * block, Regions: []string{"r0", "r1"}}}
+	_, err := l.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: layout})
+	must(t, err)
+	l.settle()
+	fetch := func(regions ...string) time.Duration {
+		began := time.Now()
+		var reading sync.WaitGroup
+		for i := range 20 {
+			f, client := l.add(2*block), cacheclient.New(l.Matchmaker.Dialer, regions[i%len(regions)], l.Directory)
+			reading.Go(func() {
+				defer client.Close()
+				if err := l.try(t.Context(), client, f, 0, 2*block); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		reading.Wait()
+		return time.Since(began)
+	}
+	if took := fetch("r0", "r1"); took < 850*time.Millisecond {
+		t.Errorf("40 blocks at 40 a second took two regions only %v", took)
+	}
+	l.borrower.stop()
+	if took := fetch("r1"); took < 850*time.Millisecond {
+		t.Errorf("without the keeper they took only %v", took)
+	}
+}
