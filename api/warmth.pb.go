@@ -611,6 +611,7 @@ type CacheStats struct {
 	PinnableBytes      int64                  `protobuf:"varint,11,opt,name=pinnable_bytes,json=pinnableBytes,proto3" json:"pinnable_bytes,omitempty"`                 // the same, were checkpoints to take all that they may
 	RoundTripS         float64                `protobuf:"fixed64,12,opt,name=round_trip_s,json=roundTripS,proto3" json:"round_trip_s,omitempty"`                       // the longest to a server that it lately fetched from; 0 if unknown
 	ServeBytesPerS     float64                `protobuf:"fixed64,20,opt,name=serve_bytes_per_s,json=serveBytesPerS,proto3" json:"serve_bytes_per_s,omitempty"`         // the most that it can send to readers, as it has measured; 0 if unknown
+	ServeLoad          float64                `protobuf:"fixed64,21,opt,name=serve_load,json=serveLoad,proto3" json:"serve_load,omitempty"`                            // the share of that which readers have lately taken
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -732,6 +733,13 @@ func (x *CacheStats) GetRoundTripS() float64 {
 func (x *CacheStats) GetServeBytesPerS() float64 {
 	if x != nil {
 		return x.ServeBytesPerS
+	}
+	return 0
+}
+
+func (x *CacheStats) GetServeLoad() float64 {
+	if x != nil {
+		return x.ServeLoad
 	}
 	return 0
 }
@@ -1190,7 +1198,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
 	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\xe1\x03\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"\x80\x04\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -1211,7 +1219,9 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x0epinnable_bytes\x18\v \x01(\x03R\rpinnableBytes\x12 \n" +
 	"\fround_trip_s\x18\f \x01(\x01R\n" +
 	"roundTripS\x12)\n" +
-	"\x11serve_bytes_per_s\x18\x14 \x01(\x01R\x0eserveBytesPerS\"9\n" +
+	"\x11serve_bytes_per_s\x18\x14 \x01(\x01R\x0eserveBytesPerS\x12\x1d\n" +
+	"\n" +
+	"serve_load\x18\x15 \x01(\x01R\tserveLoad\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"n\n" +

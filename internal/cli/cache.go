@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -10,30 +12,43 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
 
 func newCacheCommand() *cobra.Command {
-	o := &node.Options{Capacity: int64(10 * units.GiB), Copies: []string{"secret.v1", "index", "segments", "checkpoints", "checkpoints-parts"}}
-	var accessLog string
+	o := &node.Options{Capacity: int64(10 * units.GiB), Copies: cache.Copies()}
+	var cfg cache.Config
 	cmd := newRoleCommand(api.Role_ROLE_CACHE, "Keep a region's copies of files, and its jobs' checkpoints", o,
 		func(ctx context.Context, n *node.Node) error {
-			c, err := cache.New(n, cache.Config{Capacity: o.Capacity, AccessLog: accessLog})
+			c, err := cache.New(n, cfg)
 			if err != nil {
 				return err
 			}
-			checkpoints, err := checkpoint.NewServer(n, filepath.Join(n.Dir, "checkpoints"), cache.CheckpointLimit(o.Capacity), c.Blocks)
+			saves, room := c.Blocks.Saves()
+			checkpoints, err := checkpoint.NewServer(n, filepath.Join(saves.Dir, disks.SavesFolder), cache.CheckpointLimit(saves.Size), room)
 			if err != nil {
 				return err
 			}
 			return c.Serve(ctx, checkpoints.Run)
 		})
-	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, at least 4MiB; checkpoints may take a quarter of it")
-	cmd.Flags().StringVar(&accessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent to another region")
+	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, or each disk that names no size; at least 4MiB; checkpoints may take a quarter of one")
+	cmd.Flags().Var((*diskList)(&cfg.Disks), "disk", "a folder on a disk of its own, `DIR[=SIZE]`, to hold blocks in place of --dir; repeat it for each disk")
+	cmd.Flags().Var((*diskList)(&cfg.Flash), "flash", "a folder on a faster disk, `DIR[=SIZE]`, for copies of the files that are about to be read; may be repeated")
+	cmd.Flags().StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent to another region")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if o.Capacity < blockstore.MinCapacity {
 			return usagef("--size must be at least 4MiB")
+		}
+		cfg.Capacity = o.Capacity
+		total := diskList(cfg.Disks).fillIn(o.Capacity)
+		diskList(cfg.Flash).fillIn(o.Capacity)
+		o.Capacity = cmp.Or(total, o.Capacity)
+		for _, d := range slices.Concat(cfg.Disks, cfg.Flash) {
+			if d.Size < blockstore.MinCapacity {
+				return usagef("the size of %s must be at least 4MiB", d.Dir)
+			}
 		}
 		return nil
 	}

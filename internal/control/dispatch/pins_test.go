@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node/nodetest"
@@ -223,7 +224,7 @@ func TestABoundJobsBlocksOutlastAPinThatIsLate(t *testing.T) {
 		h := c.Blocks.File(id, file)
 		defer h.Close()
 		for first, count := h.Missing(0, blocks); count > 0; first, count = h.Missing(first, blocks) {
-			var w *blockstore.Writer
+			var w *disks.Writer
 			g.eventually("there is room", func() bool { w, _ = h.Place(first, count, blockstore.Urgent); return w != nil })
 			err := w.Prepare()
 			for i := first; i < first+count && err == nil; i++ {
@@ -244,7 +245,8 @@ func TestABoundJobsBlocksOutlastAPinThatIsLate(t *testing.T) {
 	for id := range uint64(2 * capacity / fileSize) {
 		fill(2 + id)
 	}
-	if err := c.Blocks.Reserve(cache.CheckpointLimit(capacity)); err != nil {
+	_, saves := c.Blocks.Saves()
+	if err := saves.Reserve(cache.CheckpointLimit(capacity)); err != nil {
 		t.Fatal(err)
 	}
 	if missed := fill(1); missed > 0 {

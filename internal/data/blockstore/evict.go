@@ -146,8 +146,10 @@ func (s *Store) Room() int64 {
 type Need int
 
 const (
+	// Modest leaves alone what Patient does, and what is needed soon.
+	Modest Need = iota
 	// Patient leaves alone what is pinned or open.
-	Patient Need = iota
+	Patient
 	// Urgent also takes the unpinned segments that open files have been read past, so that a file
 	// which is larger than the store passes through in the place of its own blocks.
 	Urgent
@@ -199,6 +201,9 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 				s.condemn(seg)
 			}
 		}
+	}
+	if need == Modest {
+		unpinned = ranks[:4]
 	}
 	take(unpinned, idle)
 	if need >= saving {

@@ -1,9 +1,11 @@
 package blockstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -41,14 +43,18 @@ func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, err
 	s.enqueue(seg)
 	s.mu.Unlock()
 
-	if err := h.openSegment(seg); errors.Is(err, unix.ENOENT) {
+	var n int
+	err := h.openSegment(seg)
+	if err == nil {
+		n, err = unix.Pread(h.fd, buf[:to-from], from)
+	}
+	switch {
+	case errors.Is(err, unix.ENOENT):
 		s.discard(seg)
 		return none, nil
-	} else if err != nil {
-		return none, fmt.Errorf("open segment %s: %w", seg.name(), err)
-	}
-	n, err := unix.Pread(h.fd, buf[:to-from], from)
-	if err != nil {
+	case errors.Is(err, unix.EMFILE), errors.Is(err, unix.ENFILE), errors.Is(err, unix.ENOMEM), errors.Is(err, unix.EINTR): // no fault of the disk's
+		return none, fmt.Errorf("read segment %s: %w", seg.name(), err)
+	case err != nil:
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
 		h.refused++
@@ -66,6 +72,35 @@ func (h *Handle) Read(first, end int64, buf *sealed.Buffer) (sealed.Records, err
 		h.closeSegment() // the name may lead to another file by the next read
 	}
 	return good, nil
+}
+
+// Preload asks the kernel for the held blocks of [first, end) that are in first's segment, in the order in which they lie.
+// It returns where it stopped, and a function that waits for them. Whatever goes wrong is left for Read to find.
+func (h *Handle) Preload(first, end int64) (until int64, wait func()) {
+	s := h.store
+	var spans [][2]int64
+	s.mu.Lock()
+	seg := h.file.segments[first/s.segmentBlocks]
+	if until = first; seg != nil {
+		until, _ = seg.lacks(first, min(end, seg.end()))
+	}
+	for at := first; at < until; {
+		place, count := seg.place(at)
+		from, to := seg.span(at, min(count, until-at), place)
+		spans, at = append(spans, [2]int64{from, to}), at+count
+	}
+	s.mu.Unlock()
+	if len(spans) == 0 || h.openSegment(seg) != nil {
+		return until, func() {}
+	}
+	slices.SortFunc(spans, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+	const piece = 128 << 10 // the kernel cuts a wish to the disk's largest request or its read-ahead, which may be this small
+	for _, span := range spans {
+		for at := span[0]; at < span[1]; at += piece {
+			_ = unix.Fadvise(h.fd, at, min(piece, span[1]-at), unix.FADV_WILLNEED)
+		}
+	}
+	return until, func() { _, _ = unix.Pread(h.fd, make([]byte, 1), spans[len(spans)-1][1]-1) }
 }
 
 // Failures returns how many reads since the last good one the disk has refused, and how many it has answered with wrong bytes.

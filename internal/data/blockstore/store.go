@@ -184,10 +184,20 @@ func (s *Store) File(id uint64, want content.File) *Handle {
 // Held opens entry id only if some of it is stored and agrees with want, and otherwise returns
 // nil. Unlike File, it drops nothing, so want may be anybody's word.
 func (s *Store) Held(id uint64, want content.File) *Handle {
+	h := s.Stored(id)
+	if h != nil && want.Admits(h.Content()) != nil {
+		h.Close()
+		return nil
+	}
+	return h
+}
+
+// Stored is Held for whatever is stored under id.
+func (s *Store) Stored(id uint64) *Handle {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f := s.files[id]
-	if f == nil || f.stored == 0 || want.Admits(f.File) != nil {
+	if f == nil || f.stored == 0 {
 		return nil
 	}
 	f.handles++
@@ -198,12 +208,8 @@ func (s *Store) fileFor(id uint64, want content.File) *file {
 	f := s.files[id]
 	var told uint64
 	if f != nil && (f.Size != want.Size || !f.Hash.IsZero() && !want.Hash.IsZero() && f.Hash != want.Hash) {
-		for _, seg := range f.segments {
-			if seg != nil {
-				s.drop(seg)
-			}
-		}
-		f.replaced, told, f = true, f.told, nil
+		s.replace(f)
+		told, f = f.told, nil
 	}
 	if f == nil {
 		segments := (content.Blocks(want.Size) + s.segmentBlocks - 1) / s.segmentBlocks
@@ -214,6 +220,15 @@ func (s *Store) fileFor(id uint64, want content.File) *file {
 		f.Hash = want.Hash
 	}
 	return f
+}
+
+func (s *Store) replace(f *file) {
+	for _, seg := range f.segments {
+		if seg != nil {
+			s.drop(seg)
+		}
+	}
+	f.replaced = true
 }
 
 func (s *Store) segmentAt(id, first uint64) *segment {

@@ -48,15 +48,17 @@ func (s *Store) reconcile(name string) {
 		return
 	}
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	seg := s.segmentAt(id, first)
 	if seg == nil || seg.nonce != nonce {
 		s.trash = append(s.trash, name)
+		s.mu.Unlock()
 		return
 	}
+	length := int64(seg.length)
 	seg.unseen = false
-	if info.Size() > int64(seg.length) && os.Truncate(path, int64(seg.length)) != nil {
-		s.drop(seg)
+	s.mu.Unlock() // the disk may hang; and unless the index lists all, nothing is written until the sweep ends
+	if !s.index.listsAll && info.Size() > length && os.Truncate(path, length) != nil {
+		s.discard(seg)
 	}
 }
 

@@ -66,8 +66,10 @@ func (s *Store) retell(f *file) {
 }
 
 func (s *Store) markDirty(f *file) {
-	s.dirty[f.id] = struct{}{}
-	signal(s.changed)
+	if s.dirty != nil {
+		s.dirty[f.id] = struct{}{}
+		signal(s.changed)
+	}
 }
 
 func signal(c chan struct{}) {

@@ -145,15 +145,13 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 }
 
 // Flush stores the blocks that have been put. Readers see them at once.
-func (w *Writer) Flush() (err error) {
+func (w *Writer) Flush() error {
 	if w.buf == nil {
 		return nil
 	}
 	defer w.store.buffers.Put(w.buf)
-	for w.buf = nil; err == nil && w.sealed.First < w.sealed.End; {
-		err = w.write(&w.sealed)
-	}
-	return err
+	w.buf = nil
+	return w.Write(w.sealed)
 }
 
 // write stores as many of r as lie together, and takes them off it.
@@ -184,6 +182,9 @@ func (w *Writer) write(r *sealed.Records) error {
 	r.First, r.Bytes = r.First+count, r.Bytes[to-from:]
 	return nil
 }
+
+// Passing reports whether the run goes to memory.
+func (w *Writer) Passing() bool { return w.seg == nil }
 
 // Close ends the run, whether or not all its blocks came.
 func (w *Writer) Close() {

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
 )
@@ -33,7 +33,7 @@ const (
 // boundFiles knows which files bound jobs read, without a leader.
 type boundFiles struct {
 	node   *node.Node
-	blocks *blockstore.Store
+	blocks *disks.Set
 	relays *http.Client
 
 	saved   *api.SavedPins // as found at the start
@@ -54,7 +54,7 @@ type relaysWord struct {
 }
 
 // loadBoundFiles knows nothing if the file is missing or damaged.
-func loadBoundFiles(n *node.Node, blocks *blockstore.Store) *boundFiles {
+func loadBoundFiles(n *node.Node, blocks *disks.Set) *boundFiles {
 	b := &boundFiles{node: n, blocks: blocks, saved: &api.SavedPins{}}
 	if raw, err := os.ReadFile(filepath.Join(n.Dir, pinsFile)); err != nil || proto.Unmarshal(raw, b.saved) != nil {
 		b.saved.Reset()

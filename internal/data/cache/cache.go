@@ -12,30 +12,32 @@ package cache
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
-	"example.org/tess/internal/platform/diskturns"
+	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/platform/node"
 )
 
 // Cache serves blocks on a node.
 type Cache struct {
-	// Blocks is the cache's disk. Whatever else is kept in the node's directory must Reserve its room there.
-	Blocks *blockstore.Store
+	// Blocks is the cache's disks. Whatever else is kept on one must Reserve its room there.
+	Blocks *disks.Set
 
-	node     *node.Node
-	capacity int64
+	node *node.Node
 	// incarnation tells this start of the cache from the others.
 	incarnation       uint64
 	members           *members
@@ -44,8 +46,7 @@ type Cache struct {
 	stager            *stager
 	demand            demand
 	counters          counters
-	buffers           sync.Pool
-	reads, writes     diskturns.Turns // apart, so that a crowd of readers does not idle the link
+	speed             speed
 
 	peers                    *sealed.Client
 	origins, stores, lenders *upstream
@@ -55,7 +56,6 @@ type Cache struct {
 	life    context.Context
 	stop    context.CancelFunc
 	filling sync.WaitGroup
-	disk    diskHealth
 	fitness *fitness
 	// suspects are the servers, by name, that failed a run which no other could supply.
 	suspects sync.Map
@@ -72,32 +72,64 @@ type Cache struct {
 	relogged relogged
 
 	mu   sync.Mutex
-	runs map[uint64][]*run // by file; they never overlap
+	runs map[fileOn][]*run // they never overlap
 }
 
 // Config is a cache's own settings.
 type Config struct {
-	Capacity  int64  // the most that the node's directory may hold
-	AccessLog string // a file to which a JSON line is appended for each run of blocks sent to another region; empty for none
+	Capacity     int64 // the most that the node's directory may hold, if no disks are given
+	Disks, Flash []disks.Spec
+	AccessLog    string // a file to which a JSON line is appended for each run of blocks sent to another region; empty for none
 }
 
-// New opens the cache in the node's directory, and adds its handlers to n.
+// Copies names what a cache keeps in a folder by the grid's ids.
+func Copies() []string {
+	return []string{"secret.v1", "index", "segments", disks.SavesFolder, disks.SavesFolder + "-parts"}
+}
+
+func openDisks(n *node.Node, cfg Config) (*disks.Set, error) {
+	if len(cfg.Disks) == 0 {
+		cfg.Disks = []disks.Spec{{Dir: n.Dir, Size: cfg.Capacity}}
+	}
+	own, err := os.Stat(n.Dir)
+	if err != nil {
+		return nil, err
+	}
+	var ownTaken atomic.Bool
+	claim := func(dir string) (release func(), _ error) {
+		if info, err := os.Stat(dir); err == nil && os.SameFile(info, own) && !ownTaken.Swap(true) {
+			return func() {}, nil // the node has done all this
+		}
+		lock, err := dirlock.Dir(dir)
+		if err == nil {
+			if err = n.KeepOwnCopies(dir, Copies()); err != nil {
+				_ = lock.Close()
+			}
+		}
+		if errors.Is(err, dirlock.ErrHeld) || errors.Is(err, node.ErrForeign) {
+			err = fmt.Errorf("%w: %w", disks.ErrNotOurs, err)
+		}
+		return func() { _ = lock.Close() }, err // the process's end frees it too
+	}
+	return disks.Open(disks.Config{Disks: cfg.Disks, Flash: cfg.Flash, Claim: claim, Lease: func() time.Duration { return n.Directory().Lease() }, Log: n.Log})
+}
+
+// New opens the cache's disks, and adds its handlers to n.
 func New(n *node.Node, cfg Config) (*Cache, error) {
 	accessLog, err := content.OpenAccessLog(cfg.AccessLog, n.Log)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := blockstore.Open(n.Dir, cfg.Capacity, n.Log)
+	blocks, err := openDisks(n, cfg)
 	if err != nil {
 		accessLog.Close()
 		return nil, err
 	}
-	blocks.Withhold(progressLimit(cfg.Capacity))
+	saves, room := blocks.Saves()
+	room.Withhold(progressLimit(saves.Size))
 	c := &Cache{
-		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
-		fitness: newFitness(), reads: diskturns.New(), writes: diskturns.New(),
-		peers:   sealed.NewClient(n.Dialer),
-		buffers: sync.Pool{New: func() any { return new(sealed.Buffer) }},
+		Blocks: blocks, node: n, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[fileOn][]*run{},
+		fitness: newFitness(), peers: sealed.NewClient(n.Dialer), speed: speed{port: portSpeed()},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)
@@ -121,7 +153,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchIsolation, c.watchDisk)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchIsolation, c.Blocks.Run, c.measure)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -24,6 +25,15 @@ const (
 
 // widenFor is how long runs are of whole wide blocks after a server has refused less.
 const widenFor = 10 * time.Minute
+
+// errDisk is what no other source would cure.
+var errDisk = disks.ErrDisk
+
+// fileOn is a file on one disk. Once that is set aside, the file's runs there are nothing to its readers.
+type fileOn struct {
+	disk *blockstore.Store
+	id   uint64
+}
 
 // run is one try at fetching blocks [first, end) of a file. Everyone who wants one of them
 // waits for the same run, and whoever still wants one after it has failed starts another.
@@ -50,23 +60,24 @@ type run struct {
 	progress chan struct{} // closed when next or err changes; nil if nobody waits
 }
 
-// stride says how to fetch a file, and whether this cache owns it. A reader is never fetched for more than an eighth of the cache ahead.
-func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
+// stride says how to fetch a file, and whether this cache owns it. A reader is never fetched for more than an eighth of its disk ahead.
+func (c *Cache) stride(file *disks.File, entry *api.File, windows int64) (s stride, owned bool) {
 	s = stride{length: peerRun, depth: peerDepth, room: peerDepth}
 	owner, _ := c.members.around(entry.GetId())
 	if owner == nil {
 		s = c.link.stride(windows)
 	}
-	most := c.capacity / 8 / content.BlockSize
+	most := file.DiskSize() / 8 / content.BlockSize
 	s.length, s.depth, s.soon = min(s.length, most), min(s.depth, most), min(s.soon, most)
 	return s, owner == nil
 }
 
 // claim returns the run that fetches the first block of [from, end) that is not held,
 // starting one if there is none. It returns nil if all are held. The caller will want no block from until on.
-func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
+func (c *Cache) claim(file *disks.File, entry *api.File, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
+	id := fileOn{file.Store(), entry.GetId()}
 	urgent := need >= blockstore.Urgent
-	stride, owned := c.stride(entry, aheadWindows)
+	stride, owned := c.stride(file, entry, aheadWindows)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A run leaves the table only after its blocks are held, so under c.mu a block is never missed in both.
@@ -79,7 +90,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 		return nil, nil
 	}
 	end = min(first+count, (first+stride.length+content.WideBlocks-1)&^(content.WideBlocks-1))
-	for _, r := range c.runs[entry.GetId()] {
+	for _, r := range c.runs[id] {
 		if r.first <= first && first < r.end {
 			if urgent {
 				c.link.hurry(&r.ticket)
@@ -96,16 +107,16 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 	widened := refused != nil && time.Since(*refused) < widenFor
 	if widened {
 		least, most := content.Widen(entry.GetSize(), first, end)
-		if slices.ContainsFunc(c.runs[entry.GetId()], func(r *run) bool { return !r.widened && r.first < most && r.end > least }) {
+		if slices.ContainsFunc(c.runs[id], func(r *run) bool { return !r.widened && r.first < most && r.end > least }) {
 			return nil, errUnwidened
 		}
 		first, end = widen(entry.GetSize(), first, end, func(block int64) bool {
 			_, count := missing(block, block+1)
-			return count > 0 && !slices.ContainsFunc(c.runs[entry.GetId()], func(r *run) bool { return r.first <= block && block < r.end })
+			return count > 0 && !slices.ContainsFunc(c.runs[id], func(r *run) bool { return r.first <= block && block < r.end })
 		})
 	}
 	if owned {
-		c.Blocks.Expect(min(stride.soon, until-end) * content.BlockSize)
+		file.Store().Expect(min(stride.soon, until-end) * content.BlockSize)
 	}
 	w, err := file.Place(first, end-first, need)
 	if err != nil {
@@ -119,8 +130,8 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until
 	if owned {
 		c.link.expect(&r.ticket, (end-first)*content.BlockSize)
 	}
-	c.runs[entry.GetId()] = append(c.runs[entry.GetId()], r)
-	c.filling.Go(func() { c.fill(r, w) })
+	c.runs[id] = append(c.runs[id], r)
+	c.filling.Go(func() { c.fill(id, r, w) })
 	return r, nil
 }
 
@@ -137,20 +148,14 @@ func widen(size, first, end int64, free func(block int64) bool) (wideFirst, wide
 }
 
 // store fetches a run's blocks, and writes them a few at a time.
-func (c *Cache) store(r *run, w *blockstore.Writer) error {
-	onDisk := func(call func() error) error {
-		if r.passing { // which says nothing of the disk
-			return c.onDisk(call)
-		}
-		return c.diskError(c.onDisk(call))
-	}
+func (c *Cache) store(r *run, w *disks.Writer) error {
 	var unwritten bool
 	flush := func() error {
 		if !unwritten {
 			return nil
 		}
 		unwritten = false
-		if err := onDisk(w.Flush); err != nil {
+		if err := w.Flush(); err != nil {
 			return err
 		}
 		for block := r.next; r.passing && block < r.got; block++ {
@@ -160,7 +165,7 @@ func (c *Cache) store(r *run, w *blockstore.Writer) error {
 		r.advance(r.got, nil)
 		return nil
 	}
-	if err := onDisk(w.Prepare); err != nil {
+	if err := w.Prepare(); err != nil {
 		return err
 	}
 	err := c.fetch(r, func(file content.File, b content.Block) error {
@@ -176,8 +181,10 @@ func (c *Cache) store(r *run, w *blockstore.Writer) error {
 	return cmp.Or(flush(), err)
 }
 
-func (c *Cache) fill(r *run, w *blockstore.Writer) {
+func (c *Cache) fill(id fileOn, r *run, w *disks.Writer) {
+	unwatch := w.Watch(func(error) { c.link.leave(&r.ticket) }) // a write that hangs must not keep its share of the link
 	err := c.store(r, w)
+	unwatch()
 	if errors.Is(err, content.ErrWideOnly) {
 		c.wideOnly.Store(new(time.Now()))
 	}
@@ -193,7 +200,6 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 		_ = dial.Pause(c.life, r.failures+1, c.longestPause())
 	}
 	c.mu.Lock()
-	id := r.entry.GetId()
 	c.runs[id] = slices.DeleteFunc(c.runs[id], func(other *run) bool { return other == r })
 	if len(c.runs[id]) == 0 {
 		delete(c.runs, id)
@@ -225,7 +231,7 @@ func (r *run) advance(next int64, err error) {
 // await returns nil once the run has stored block, or else its error. If the block has been
 // lost again since, it waits for the run to end, so that another can be started.
 // It returns errInterrupted if interrupt is closed first.
-func (r *run) await(ctx context.Context, file *blockstore.Handle, block int64, interrupt <-chan struct{}) error {
+func (r *run) await(ctx context.Context, file *disks.File, block int64, interrupt <-chan struct{}) error {
 	lost := func() bool {
 		_, count := file.Missing(block, block+1)
 		return count > 0

@@ -82,7 +82,7 @@ func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
 	}
 	short, cancel := context.WithTimeout(ctx, c.longestPause())
 	defer cancel()
-	c.Blocks.AwaitAnswer(short)
+	r.file.Store().AwaitAnswer(short)
 	return ctx.Err()
 }
 

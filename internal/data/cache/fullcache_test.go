@@ -85,7 +85,8 @@ func TestOneReadersWaitForRoomCountsForTheNext(t *testing.T) {
 func TestStreamingJobsThatOutgrowTheCacheLeaveRoomForTheirCheckpoints(t *testing.T) {
 	const saves = 12 * block
 	r := newRegion(t, briefLease, 1, 1, 8<<20)
-	p, blocks := r.startPlanner(), r.caches["c0"].Blocks
+	p := r.startPlanner()
+	_, blocks := r.caches["c0"].Blocks.Saves()
 	must(t, blocks.Reserve(saves))
 	blocks.Release(saves)
 	streamed := r.add(200 * block)

@@ -21,6 +21,7 @@ import (
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/content/contenttest"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/node/nodetest"
@@ -42,6 +43,8 @@ type region struct {
 	client  *cacheclient.Client
 	files   sync.Map // *file, by id
 	lastID  uint64
+	// disks and flash are for the next cache to start.
+	disks, flash []disks.Spec
 }
 
 type file struct {
@@ -134,7 +137,7 @@ func (r *region) startCache(who *api.Node, dir string) *testCache {
 		return frozenConn{conn, &c.frozen}
 	}}
 	var err error
-	c.Cache, err = New(n, Config{Capacity: who.GetCapacityBytes()})
+	c.Cache, err = New(n, Config{Capacity: who.GetCapacityBytes(), Disks: r.disks, Flash: r.flash})
 	must(r.t, err)
 	c.stop = r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
 	r.caches[n.Name] = c
@@ -143,7 +146,7 @@ func (r *region) startCache(who *api.Node, dir string) *testCache {
 
 // restart starts a stopped cache again on its disk.
 func (r *region) restart(c *testCache) *testCache {
-	return r.startCache(&api.Node{Name: c.node.Name, Address: c.node.Address, CapacityBytes: c.capacity}, c.node.Dir)
+	return r.startCache(&api.Node{Name: c.node.Name, Address: c.node.Address, CapacityBytes: r.Directory().Node(c.node.Name).GetCapacityBytes()}, c.node.Dir)
 }
 
 func (r *region) settle() {

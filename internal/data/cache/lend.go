@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 )
@@ -54,27 +54,21 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 }
 
 // eachOpened decrypts the stored records, which are under this cache's own key, and proves each block before it is used.
-func (c *Cache) eachOpened(ctx context.Context, file *blockstore.Handle, at, end int64, use func(content.Block) error) error {
-	buf := c.buffers.Get().(*sealed.Buffer)
-	defer c.buffers.Put(buf)
+func (c *Cache) eachOpened(ctx context.Context, file *disks.File, at, end int64, use func(content.Block) error) error {
 	var cipher *sealed.Cipher
 	for at < end {
-		if err := c.reads.Take(ctx); err != nil {
-			return err
-		}
-		records, err := c.readDisk(file, at, end, buf)
+		next, err := file.Read(func() context.Context { return ctx }, at, end, func(records sealed.Records) error {
+			if cipher == nil {
+				cipher = file.Key().Cipher(file.Content())
+			}
+			return cipher.Open(records, use)
+		})
 		if err != nil {
 			return err
-		} else if records.End == at {
+		} else if next == at {
 			return errNotHeld
 		}
-		if cipher == nil {
-			cipher = file.Key().Cipher(file.Content())
-		}
-		if err := cipher.Open(records, use); err != nil {
-			return err
-		}
-		at = records.End
+		at = next
 	}
 	return nil
 }

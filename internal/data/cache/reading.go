@@ -10,7 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -21,13 +21,12 @@ const maxVanished = 4
 type reading struct {
 	cache   *Cache
 	entry   *api.File
-	file    *blockstore.Handle
+	file    *disks.File
 	at, end int64
 	// ahead is the first block that was neither held nor in flight when last looked at.
 	ahead int64
 	// missed is how many of the blocks were not held at the start.
 	missed int64
-	begun  bool // its reply has
 	tries  tries
 	// vanished counts the times that the next block has come and was then bad or gone.
 	vanished int
@@ -46,17 +45,10 @@ func (c *Cache) newReading(entry *api.File, want content.File, first, count int6
 
 func (r *reading) close() { r.file.Close() }
 
-// next returns the records of the next blocks, or none if the caller must await them. It ends a turn, as readDisk does.
-func (r *reading) next(buf *sealed.Buffer) (sealed.Records, error) {
-	records, err := r.cache.readDisk(r.file, r.at, r.end, buf)
-	if refused, garbled := r.file.Failures(); refused >= maxRefused || garbled >= maxGarbled {
-		r.cache.restDisk()
-	}
-	if records.End > r.at {
-		r.at = records.End
-		r.tries, r.vanished, r.refused = tries{}, 0, time.Time{}
-	}
-	return records, err
+// advance notes that the blocks before next have been sent.
+func (r *reading) advance(next int64) {
+	r.at, r.tries, r.vanished, r.refused = next, tries{}, 0, time.Time{}
+	r.fetchAhead(aheadWindows)
 }
 
 // fetchAhead keeps enough of the rest in flight for one reader to fill the link.
@@ -64,7 +56,7 @@ func (r *reading) fetchAhead(windows int64) {
 	if r.ahead >= r.end {
 		return
 	}
-	s, _ := r.cache.stride(r.entry, windows)
+	s, _ := r.cache.stride(r.file, r.entry, windows)
 	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+s.depth) && (s.room > 0 || r.ahead <= r.at+s.length); {
 		limit := min(r.end, r.at+s.depth+s.length)
 		run, err := r.claim(r.ahead, limit, 0)
@@ -80,17 +72,13 @@ func (r *reading) fetchAhead(windows int64) {
 }
 
 // await returns when the next block is worth another look. Its error ends the read.
-// Trouble at the origins is waited out here, until this cache steps aside.
+// Trouble at the origins is waited out here, until ctx ends.
 func (r *reading) await(ctx context.Context) error {
-	well := r.cache.fitness.whileWell()
-	if well.Err() != nil {
-		return context.Cause(well)
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(well, cancel)()
 	err := r.awaitBlock(ctx)
-	return cmp.Or(context.Cause(well), err)
+	return cmp.Or(context.Cause(ctx), err)
 }
 
 func (r *reading) awaitBlock(ctx context.Context) error {
@@ -122,7 +110,7 @@ func (r *reading) awaitBlock(ctx context.Context) error {
 		r.vanished++
 		return err
 	}
-	if errors.Is(err, errDisk) && c.diskFailed() {
+	if errors.Is(err, disks.ErrRefusing) {
 		return err
 	}
 	r.ahead = r.at

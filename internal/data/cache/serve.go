@@ -63,8 +63,8 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	want, known := c.relogged.content(entry)
 	if !known {
 		waiting, stop := c.waiting(ctx, reply)
-		defer stop()
-		if want, err = c.awaitRelogged(waiting, entry); err != nil {
+		want, err = c.awaitRelogged(waiting, entry)
+		if stop(); err != nil {
 			return err
 		}
 	}
@@ -84,52 +84,46 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 	defer func() { stop() }()
 	wait := func() context.Context {
 		if waiting == nil {
-			waiting, stop = c.waiting(ctx, reply)
+			ctx, giveUp := context.WithCancelCause(ctx)
+			unwatch := r.file.Watch(giveUp)
+			ctx, end := c.waiting(ctx, reply)
+			waiting, stop = ctx, func() { unwatch(); end(); giveUp(nil) }
 		}
 		return waiting
 	}
+	begun := false
+	send := func(records sealed.Records) error {
+		if !begun {
+			begun = true
+			reply.Begin(r.file.Content(), r.file.Key(), r.missed)
+		}
+		err := reply.Send(records)
+		if err == nil && !peer {
+			c.counters.served.Add(content.Bytes(r.entry.GetSize(), records.First, records.End))
+		}
+		return err
+	}
 	for r.at < r.end {
-		if !c.reads.TryTake() {
-			if err := c.reads.Take(wait()); err != nil {
-				return cmp.Or(context.Cause(c.fitness.whileWell()), err)
-			}
+		next, err := r.file.Read(wait, r.at, r.end, send)
+		if err == nil && next == r.at {
+			err = r.await(wait())
+		} else if err == nil {
+			r.advance(next)
 		}
-		from := r.at
-		if err := r.sendHeld(reply); err != nil {
-			return err
-		}
-		if !peer {
-			c.counters.served.Add(content.Bytes(r.entry.GetSize(), from, r.at))
-		}
-		if r.at > from {
-			r.fetchAhead(aheadWindows)
-			continue
-		}
-		if err := r.await(wait()); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// waiting starts a reply's heartbeats. They end when this cache steps aside, since the request may by then hang in a call to the disk.
+// waiting starts a reply's heartbeats. They end when this cache steps aside, and the context's cause then says why.
 func (c *Cache) waiting(ctx context.Context, reply *sealed.Reply) (_ context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	unwatch := context.AfterFunc(c.fitness.whileWell(), cancel)
-	return reply.Waiting(ctx), func() { unwatch(); cancel() }
-}
-
-// sendHeld sends the next few blocks, if they are held. It ends a turn, as readDisk does.
-func (r *reading) sendHeld(reply *sealed.Reply) error {
-	buf := r.cache.buffers.Get().(*sealed.Buffer)
-	defer r.cache.buffers.Put(buf)
-	records, err := r.next(buf)
-	if err != nil || records.End == records.First {
-		return err
+	ctx, cancel := context.WithCancelCause(ctx)
+	well := c.fitness.whileWell()
+	unwatch := context.AfterFunc(well, func() { cancel(context.Cause(well)) })
+	if well.Err() != nil {
+		cancel(context.Cause(well))
 	}
-	if !r.begun {
-		r.begun = true
-		reply.Begin(r.file.Content(), r.file.Key(), r.missed)
-	}
-	return reply.Send(records)
+	return reply.Waiting(ctx), func() { unwatch(); cancel(nil) }
 }

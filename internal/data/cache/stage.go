@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/rootfile"
 )
 
@@ -202,7 +203,7 @@ func partsOf(size int64, parts uint64) iter.Seq2[int64, int64] {
 type stagingPass struct {
 	cache *Cache
 	order *order
-	file  *blockstore.Handle
+	file  *disks.File
 	pass  func() // lets the next order have the link
 }
 
@@ -238,7 +239,7 @@ func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64])
 		for from < end {
 			r, err := c.claim(p.file, entry, from, end, math.MaxInt64, blockstore.Patient, p.order.tries.failures) // more orders will follow
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
-				c.Blocks.AwaitAnswer(ctx)
+				p.file.Store().AwaitAnswer(ctx)
 				continue
 			} else if err != nil {
 				return err
@@ -247,7 +248,7 @@ func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64])
 			}
 			from, runs, queued = r.end, append(runs, r), queued+r.end-r.first
 			// A column's runs are short, and would leave the link idle if each waited for the last one's turn.
-			if stride, _ := c.stride(entry, aheadWindows); queued >= stride.length || from < end {
+			if stride, _ := c.stride(p.file, entry, aheadWindows); queued >= stride.length || from < end {
 				if err := launch(); err != nil {
 					return err
 				}

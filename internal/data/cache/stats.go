@@ -49,10 +49,12 @@ func progressLimit(capacity int64) int64 { return checkpoint.WithParts(Checkpoin
 func Pinnable(capacity int64) int64 { return blockstore.Room(capacity, progressLimit(capacity)) }
 
 func (c *Cache) stats() *api.CacheStats {
-	used, _ := c.Blocks.Usage()
+	size, used := c.Blocks.Size(), c.Blocks.Used()
+	rate, load := c.speed.get()
 	busy, backlog, _ := c.link.load()
 	return &api.CacheStats{
-		CapacityBytes: c.capacity, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(c.capacity),
+		ServeBytesPerS: rate, ServeLoad: load,
+		CapacityBytes: size, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(size),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
 		RegionBytes: c.counters.region.Load(), LentBytes: c.counters.lent.Load(),
 		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog, RoundTripS: c.link.longestRoundTrip().Seconds(),
@@ -60,8 +62,9 @@ func (c *Cache) stats() *api.CacheStats {
 }
 
 func (c *Cache) status() *api.NodeStatus {
-	used, _ := c.Blocks.Usage()
-	status := &api.NodeStatus{UsedBytes: used, FreeBytes: c.capacity - used}
+	size, used := c.Blocks.Size(), c.Blocks.Used()
+	status := &api.NodeStatus{UsedBytes: used, FreeBytes: size - used}
+	_, status.Problems = c.Blocks.Problems()
 	for _, reason := range c.problems() {
 		status.Problems = append(status.Problems, reason+", so the region's other caches stand in for it")
 	}
@@ -124,11 +127,14 @@ func (c *Cache) registerMetrics() {
 	counter("region_bytes_total", "Bytes fetched from other regions' caches.", c.counters.region.Load)
 	counter("lent_bytes_total", "Bytes sent to other regions' caches.", c.counters.lent.Load)
 	counter("served_bytes_total", "Bytes sent to readers, other caches aside.", c.counters.served.Load)
-	counter("damaged_blocks_total", "Stored blocks that failed their check.", func() int64 { _, n := c.Blocks.Usage(); return n })
+	counter("damaged_blocks_total", "Stored blocks that failed their check.", c.Blocks.Damaged)
 	counter("evicted_unasked_bytes_total", "Bytes evicted without the leader's leave, which may have been a bound job's.", c.Blocks.Unasked)
 	counter("passed_bytes_total", "Bytes that went to readers through memory, since nothing could be evicted for them.", c.counters.passed.Load)
-	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })
-	gauge("capacity_bytes", "The limit on bytes on disk.", func() int64 { return c.capacity })
+	counter("flash_read_bytes_total", "Bytes read from flash.", func() int64 { n, _ := c.Blocks.Flash(); return n })
+	counter("flash_written_bytes_total", "Bytes copied to flash.", func() int64 { _, n := c.Blocks.Flash(); return n })
+	gauge("used_bytes", "Bytes on disk.", c.Blocks.Used)
+	gauge("capacity_bytes", "The limit on bytes on disk.", c.Blocks.Size)
+	gauge("serve_bytes_per_second", "The most that it can send to readers; 0 if unknown.", func() int64 { n, _ := c.speed.get(); return int64(n) })
 	gauge("backlog_bytes", "Bytes from outside the region that readers wait for.", func() int64 { _, n, _ := c.link.load(); return n })
 	gauge("link_bytes_per_second", "This cache's recent rate over the link.", func() int64 { _, _, n := c.link.load(); return int64(n) })
 }

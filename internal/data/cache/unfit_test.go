@@ -18,6 +18,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -71,7 +72,7 @@ func TestACacheThatCannotReadItsBlocksStepsAside(t *testing.T) {
 		return r.honest(ctx, req, out)
 	})
 	r.read(f)
-	if sent := f.sent.Load() / block; sent > 4*maxRefused {
+	if sent := f.sent.Load() / block; sent > 4*disks.MaxRefused {
 		t.Errorf("the block was sent %d times", sent)
 	}
 }

@@ -31,6 +31,7 @@ func (c *Cache) tell(ctx context.Context) error {
 		for c.unfit() && ctx.Err() == nil {
 			<-tick.C
 		}
+		reset = reset || c.Blocks.Regrouped()
 		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable(), Delayed: c.stager.delayedFiles()}
 		req.Failing, req.Measured = c.stager.failing(), c.stager.locator.takeMeasured()
 		if reset {

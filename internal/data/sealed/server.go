@@ -35,7 +35,7 @@ func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.H
 		defer conn.Close()
 		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
 		messages, err := newMessages(secure)
-		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages, buffers: buffers}
+		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages, buffers: buffers, stopWaiting: func() {}}
 		for buf := []byte(nil); err == nil; {
 			var req *api.ReadRequest
 			reply.extendDeadline()
@@ -62,9 +62,8 @@ type Reply struct {
 	follows  bool         // the last record sent was of the block before the next, and not wide
 	wide     bool         // the reader is of release 0.6
 	joined   content.Wide // for it
-	// waiting is what Waiting returned during this request, if it was called.
-	waiting     context.Context
-	stopWaiting context.CancelFunc
+	// stopWaiting ends the last call of Waiting.
+	stopWaiting func()
 
 	mu       sync.Mutex // orders heartbeats and the rest
 	messages *messages
@@ -131,27 +130,22 @@ func (r *Reply) writeLocked(message []byte, records ...[]byte) error {
 	return r.err
 }
 
-// Waiting sends heartbeats for the rest of this request. The context that it returns ends when the client has gone.
+// Waiting sends heartbeats until ctx or this request ends, in place of any earlier call. The context that it returns also ends when the client has gone.
 func (r *Reply) Waiting(ctx context.Context) context.Context {
-	if r.waiting != nil {
-		return r.waiting
-	}
+	r.stopWaiting()
 	ctx, cancel := context.WithCancel(ctx)
-	r.waiting, r.stopWaiting = ctx, cancel
-	tick := time.NewTicker(r.beat)
-	go func() {
-		defer cancel()
-		defer tick.Stop()
-		for {
-			select {
-			case <-tick.C:
-			case <-ctx.Done():
-			}
-			if !r.heartbeat(ctx) {
-				return
-			}
+	r.mu.Lock() // the first beat must find its timer
+	defer r.mu.Unlock()
+	var timer *time.Timer
+	period := r.beat
+	timer = time.AfterFunc(period, func() {
+		if r.heartbeat(ctx) {
+			timer.Reset(period)
+		} else {
+			cancel()
 		}
-	}()
+	})
+	r.stopWaiting = func() { cancel(); timer.Stop() }
 	return ctx
 }
 
@@ -165,10 +159,7 @@ func (r *Reply) heartbeat(ctx context.Context) bool {
 // A last heartbeat may trail a reply; the client skips it at the start of the next.
 func (r *Reply) end(err error) error {
 	r.joined = content.Wide{}
-	if r.waiting != nil {
-		r.stopWaiting()
-		r.waiting = nil
-	}
+	r.stopWaiting()
 	switch {
 	case err == nil:
 		return nil

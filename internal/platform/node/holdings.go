@@ -21,35 +21,43 @@ const gridFile = "grid"
 var CopyForm = regexp.MustCompile(`^(trees/[0-9a-f]{3}/[0-9a-f]{29,}|(trees/new|spool)/\d+|` +
 	`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints(-parts)?/(arriving|(piece\d+-)?v\d+)-\d[^/]*)$`)
 
+// ErrForeign says that a folder has files where a server keeps its copies, and no server wrote them.
+var ErrForeign = errors.New("tess did not write")
+
+// KeepOwnCopies does for a further folder what a node's start does with Options.Copies for its own.
+func (n *Node) KeepOwnCopies(dir string, copies []string) error {
+	return n.keepOwnCopies(dir, copies, n.invitation.Ca, false)
+}
+
 // keepOwnCopies removes the copies that are not known to be of the grid with this authority, since each grid
 // gives the same ids to other files. A node that has joined vouches for its own.
-func (n *Node) keepOwnCopies(copies []string, ca []byte, joined bool) error {
-	path, grid := filepath.Join(n.Dir, gridFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(ca))
+func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool) error {
+	path, grid := filepath.Join(dir, gridFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(ca))
 	noted, _ := os.ReadFile(path)
 	if len(copies) == 0 || bytes.Equal(noted, grid) {
 		return nil
 	}
 	if joined {
-		_ = renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir)) // without the note, the copies go only if the identity does
+		_ = renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir)) // without the note, the copies go only if the identity does
 		return nil
 	}
 	marks := []string{"trees/new", "secret.v1"} // an origin and a cache of any release make these as they start
-	files, err := listCopies(n.Dir, copies, noted != nil || slices.ContainsFunc(marks, func(mark string) bool {
-		_, err := os.Lstat(filepath.Join(n.Dir, mark))
+	files, err := listCopies(dir, copies, noted != nil || slices.ContainsFunc(marks, func(mark string) bool {
+		_, err := os.Lstat(filepath.Join(dir, mark))
 		return err == nil
 	}))
 	if err != nil {
 		return err
 	}
 	if len(files) > 0 {
-		n.Log.Warn("removing copies that may be another grid's", "dir", n.Dir, "files", len(files))
+		n.Log.Warn("removing copies that may be another grid's", "dir", dir, "files", len(files))
 	}
 	for _, file := range slices.Backward(files) { // a cache's mark goes last
 		if err := os.Remove(file); err != nil {
 			return err
 		}
 	}
-	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir))
+	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir))
 }
 
 // listCopies returns the files at or below some names in dir. It refuses one that no server wrote, as is any if none has used dir.
@@ -66,7 +74,7 @@ func listCopies(dir string, names []string, used bool) (files []string, err erro
 			case e.IsDir():
 				return nil
 			case !used || !CopyForm.MatchString(name):
-				return fmt.Errorf("tess did not write %s, and this server needs %s for itself: give --dir a folder of its own", filepath.Join(dir, name), filepath.Join(dir, top))
+				return fmt.Errorf("%w %s, and this server needs %s for itself: give --dir a folder of its own, and each disk too", ErrForeign, filepath.Join(dir, name), filepath.Join(dir, top))
 			}
 			files = append(files, filepath.Join(dir, name))
 			return nil

@@ -17,10 +17,10 @@ func TestOnlyCopiesThatMayBeAnotherGridsAreRemoved(t *testing.T) {
 		n, copies := &Node{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler)}, []string{"spool", "absent"}
 		var err error
 		if c.noted != "" {
-			err = n.keepOwnCopies(copies, []byte(c.noted), false)
+			err = n.keepOwnCopies(n.Dir, copies, []byte(c.noted), false)
 		}
 		err = errors.Join(err, os.MkdirAll(n.Dir+"/trees/new", 0o700), os.Mkdir(n.Dir+"/spool", 0o700), os.WriteFile(n.Dir+"/spool/1", nil, 0o600),
-			n.keepOwnCopies(copies, []byte("ours"), c.joined))
+			n.keepOwnCopies(n.Dir, copies, []byte("ours"), c.joined))
 		if _, gone := os.Stat(n.Dir + "/spool/1"); err != nil || (gone == nil) != c.kept {
 			t.Errorf("%+v: %v, %v", c, gone, err)
 		}
@@ -36,7 +36,7 @@ func TestANewServerRemovesNothingThatNoServerWrote(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		if n.keepOwnCopies([]string{"secret.v1", "index", "checkpoints", "trees", "spool"}, []byte("ours"), false) == nil {
+		if n.keepOwnCopies(n.Dir, []string{"secret.v1", "index", "checkpoints", "trees", "spool"}, []byte("ours"), false) == nil {
 			t.Errorf("it starts among %s", files)
 		}
 		for name := range strings.FieldsSeq(files) {

@@ -111,7 +111,7 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 	if identity != nil && (identity.Grant.Name != invited.Name || !bytes.Equal(identity.Ca, n.invitation.Ca)) {
 		return fmt.Errorf("%s belongs to %s, and the join token is for another node or grid", n.Dir, identity.Grant.Name)
 	}
-	if err := n.keepOwnCopies(o.Copies, n.invitation.Ca, identity != nil); err != nil {
+	if err := n.keepOwnCopies(n.Dir, o.Copies, n.invitation.Ca, identity != nil); err != nil {
 		return err
 	}
 	if n.Dialer, err = dial.New(n.invitation.Ca, o.Proxy); err != nil {

@@ -1,0 +1,87 @@
+package blockstore
+
+import (
+	"crypto/sha256"
+	"runtime"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
+)
+
+// This file has what a cache needs of a store that is one of several.
+
+// Has reports whether a file is stored or open here.
+func (s *Store) Has(id uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[id] != nil
+}
+
+// Files lists those that s has.
+func (s *Store) Files() (ids []uint64) {
+	s.eachFile(func(f *file) { ids = append(ids, f.id) }, runtime.Gosched)
+	return ids
+}
+
+// Cede drops a file that another store has too. Changes says nothing of that.
+func (s *Store) Cede(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.files[id]; f != nil {
+		s.replace(f)
+		delete(s.files, id)
+	}
+	delete(s.dirty, id)
+}
+
+// RetellFile makes Changes report a file again.
+func (s *Store) RetellFile(id uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f := s.files[id]; f != nil {
+		s.retell(f)
+	}
+}
+
+// Conceal is for a store of which the leader is told nothing. It keeps no account for Changes.
+func (s *Store) Conceal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.dirty = nil
+}
+
+// RankOf returns a file's rank, if it has been given one that is not ordinary.
+func (s *Store) RankOf(id uint64) api.Rank {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ranks[id]
+}
+
+// CopyOf opens a copy of a file that another store has, or returns nil if its hash is not known yet.
+// The copy has the same records, so one that was made under another key counts as another file's, and is dropped.
+func (s *Store) CopyOf(h *Handle) *Handle {
+	known := h.Content()
+	if known.Hash.IsZero() {
+		return nil
+	}
+	h.deriveKey(known)
+	c := s.File(h.file.id, content.File{Size: known.Size, Hash: sha256.Sum256(append([]byte("copy"), h.key[:]...))})
+	c.key = h.key
+	return c
+}
+
+// Replaced reports whether the file has been dropped since it was opened.
+func (h *Handle) Replaced() bool {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.file.replaced
+}
+
+// Write stores records that are not wide, and are under the file's key.
+func (w *Writer) Write(r sealed.Records) (err error) {
+	for err == nil && r.First < r.End {
+		err = w.write(&r)
+	}
+	return err
+}

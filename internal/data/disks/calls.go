@@ -1,0 +1,71 @@
+package disks
+
+import (
+	"sync"
+	"time"
+)
+
+// fullDepth is how many calls at once are taken to use all of a disk. A hard disk needs one and flash about this many,
+// so a rate that is measured by it errs high, and is right once readers queue.
+const fullDepth = 8
+
+// calls keeps account of those made to one disk.
+type calls struct {
+	mu    sync.Mutex
+	out   int
+	since time.Time     // out has been what it is
+	full  time.Duration // the time, weighed by out over fullDepth
+	// These are since the last look.
+	busy time.Duration // with any out
+	work float64       // a call counts one, and so does a MiB
+	// ages counts those that are out, by the look before which they began. The oldest takes in all before it.
+	ages  [hungLooks + 2]int
+	looks int
+}
+
+func (c *calls) account() {
+	now := time.Now()
+	if took := now.Sub(c.since); c.out > 0 {
+		c.busy, c.full = c.busy+took, c.full+took*time.Duration(min(c.out, fullDepth))/fullDepth
+	}
+	c.since = now
+}
+
+// do makes a call, which returns how many bytes it moved.
+func (c *calls) do(call func() (bytes int64)) {
+	c.mu.Lock()
+	c.account()
+	c.out++
+	c.ages[0]++
+	began := c.looks
+	c.mu.Unlock()
+	bytes := call()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.account()
+	c.out--
+	c.ages[min(c.looks-began, len(c.ages)-1)]--
+	c.work += 1 + float64(bytes)/(1<<20)
+}
+
+func (c *calls) takeFull() (full time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.account()
+	full, c.full = c.full, 0
+	return full
+}
+
+// look returns what the disk has done since the last look, and whether a call has been out for over hungLooks.
+func (c *calls) look() (busy time.Duration, work float64, hung bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.account()
+	const oldest = len(c.ages) - 1
+	c.ages[oldest] += c.ages[oldest-1]
+	copy(c.ages[1:oldest], c.ages[:])
+	c.ages[0] = 0
+	c.looks++
+	busy, work, c.busy, c.work = c.busy, c.work, 0, 0
+	return busy, work, c.ages[oldest] > 0
+}
