@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/tess/api"
@@ -20,6 +21,7 @@ type backlog struct {
 	tasks    map[uint64]*queue.Task        // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool    // by task: files that no origin has, and that its jobs go on without
 	columns  map[uint64]*api.Selection     // by task: what its jobs are staged for, unless that is whole files
+	bound    map[uint64]int                // by task that streams: how many bindings have been sent
 	holding  map[uint64]bool               // tasks whose hold is on its way to the log
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
@@ -73,7 +75,7 @@ func (b *backlog) open(t *queue.Task) {
 		spec.Delivered = v.Info.GetDelivery() != nil
 	}
 	b.sched.OpenTask(spec)
-	b.setColumns(t.ID, b.columns[t.ID])
+	b.setColumns(t.ID, cmp.Or(b.columns[t.ID], t.Columns))
 	b.recallRuns(t.ID)
 }
 
@@ -89,6 +91,7 @@ func (b *backlog) close(task uint64) {
 	delete(b.tasks, task)
 	delete(b.skipped, task)
 	delete(b.columns, task)
+	delete(b.bound, task)
 	delete(b.holding, task)
 	b.sites.dismiss(task)
 	b.sched.CloseTask(task)

@@ -163,6 +163,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:
 			reply.bind = append(reply.bind, a.id)
+			r.backlog.askForLesson(&reply, a.id)
 		}
 	}
 	for _, h := range p.request.GetHeld() {
@@ -250,6 +251,11 @@ func (r *reconciler) takeRequest(p *pilot) {
 	}
 	for _, a := range p.attempts {
 		a.listed = false
+	}
+	for _, lesson := range p.request.GetLessons() {
+		if a := r.own(p, lesson.GetId()); a != nil {
+			r.backlog.learn(a.id.Task, lesson.GetColumns())
+		}
 	}
 	for _, report := range p.request.GetReports() {
 		if a := r.own(p, report.GetId()); a != nil {

@@ -48,7 +48,8 @@ type answer struct {
 	incarnation uint64
 	response    *api.SyncResponse
 	bind        []schedule.AttemptID
-	session     *api.Claims // of its pilot
+	staged      map[schedule.AttemptID]*api.Selection // for those that are asked for a lesson
+	session     *api.Claims                           // of its pilot
 }
 
 const (
@@ -216,6 +217,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 				} else if err != nil {
 					return err
 				}
+				b.StagedColumns = a.staged[id]
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				bytes += proto.Size(b)
 			}
