@@ -64,7 +64,7 @@ func (n *Night) checkFetches(r *Report) {
 	}
 	for _, w := range n.Warm {
 		if f := n.files[w.File]; blocks[w.Region][blockID{f, 0}] == nil {
-			add(w.Region, f, 0, f.Size, math.Inf(-1), "")
+			add(w.Region, f, 0, n.archive.StoredSize(f), math.Inf(-1), "")
 		}
 	}
 	for _, s := range n.sent {
@@ -97,9 +97,9 @@ type sums struct {
 }
 
 // tally adds up the fetches that count.
-func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.File][]claim, counts func(fetch) bool) (s sums) {
+func (n *Night) tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.File][]claim, counts func(fetch) bool) (s sums) {
 	for id, fetches := range blocks {
-		fresh, left, before := min(blockBytes, id.file.Size-id.index*blockBytes), slices.Clone(excuses), 0.0
+		fresh, left, before := min(blockBytes, n.archive.StoredSize(id.file)-id.index*blockBytes), slices.Clone(excuses), 0.0
 		for _, f := range fetches {
 			if !counts(f) {
 				continue
@@ -124,8 +124,8 @@ func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.Fi
 
 func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch, borrowed int64) (d RegionData) {
 	excuses := n.excuses(region)
-	origins := tally(blocks, excuses, nil, fetch.fromOrigin)
-	anywhere := tally(blocks, slices.Concat(excuses, n.brokenLoans(region)), n.claims(region), func(fetch) bool { return true })
+	origins := n.tally(blocks, excuses, nil, fetch.fromOrigin)
+	anywhere := n.tally(blocks, slices.Concat(excuses, n.brokenLoans(region)), n.claims(region), func(fetch) bool { return true })
 	d = RegionData{OriginBytes: origins.all, DistinctBytes: origins.distinct, UnexcusedBytes: origins.unexcused, BorrowedBytes: borrowed, EvictedBound: anywhere.bound}
 	d.Evictions = intoRuns(anywhere.evictions, n.start.LeaseS)
 	held, repeated := anywhere.distinct, anywhere.unexcused
