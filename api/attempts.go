@@ -1,6 +1,9 @@
 package api
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // NameSteps names a piece for its user, who counts steps from 1.
 func NameSteps(first, end uint32) string {
@@ -19,6 +22,14 @@ func (a *Attempt) Piece() string {
 		return ""
 	}
 	return NameSteps(a.GetId().GetPiece(), a.GetEndStep())
+}
+
+// Races reports whether a, one of the job's attempts, is live beside the one that it was bound to race.
+func (j *Job) Races(a *Attempt) bool {
+	return a.GetRaces() != 0 && a.GetOutcome() == Outcome_OUTCOME_UNSPECIFIED && slices.ContainsFunc(j.GetAttempts(), func(o *Attempt) bool {
+		id := o.GetId()
+		return o.GetOutcome() == Outcome_OUTCOME_UNSPECIFIED && id.GetPiece() == a.GetId().GetPiece() && id.GetAttempt() == a.GetRaces()
+	})
 }
 
 // AttemptCount is how many attempts a job has had, over all retries. Pieces run side by side,
@@ -55,7 +66,7 @@ func (j *Job) PieceProgress() string {
 	}
 	newest := map[uint32]*Attempt{}
 	for _, a := range attempts {
-		if a.GetId().GetTask() == last.GetId().GetTask() {
+		if a.GetId().GetTask() == last.GetId().GetTask() && !a.GetOutlived() {
 			newest[a.GetId().GetPiece()] = a
 		}
 	}

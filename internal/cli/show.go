@@ -188,9 +188,17 @@ func describeAttempts(out *table, task uint64, jobs []client.Job) {
 			}
 			out.row(target{task, job.GetJob(), true}, i+1, cmp.Or(a.Piece(), "all"), outcome, exit, a.GetHost(), a.GetSite(), a.GetRegion(),
 				humanTime(a.GetStartedMs()), humanSeconds(used.GetWallS()), humanSeconds(used.GetCpuS()),
-				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), a.GetReason())
+				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), remark(a))
 		}
 	}
+}
+
+// remark says why an attempt was started, if it was a race, and why it ended.
+func remark(a *api.Attempt) string {
+	if a.GetRaces() == 0 {
+		return a.GetReason()
+	}
+	return strings.TrimSuffix(fmt.Sprintf("raced attempt %d; %s", a.GetRaces(), a.GetReason()), "; ")
 }
 
 func newWhyCommand() *cobra.Command {

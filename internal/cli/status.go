@@ -111,12 +111,17 @@ func usedBy(job client.Job) (u used) {
 	return u
 }
 
-// telling is the attempt that says most about a job: the one that committed, or else the last.
+// telling is the attempt that says most about a job: the one that committed, or else the last that has not lost a race.
 func telling(job client.Job) *api.Attempt {
-	if result := job.Result(); result != nil || len(job.GetAttempts()) == 0 {
+	if result := job.Result(); result != nil {
 		return result
 	}
-	return job.GetAttempts()[len(job.GetAttempts())-1]
+	for _, a := range slices.Backward(job.GetAttempts()) {
+		if !a.GetOutlived() {
+			return a
+		}
+	}
+	return nil
 }
 
 func newJobsCommand() *cobra.Command {
@@ -144,6 +149,9 @@ func newJobsCommand() *cobra.Command {
 			line := jobLine{
 				job.GetJob(), job.GetState(), job.AttemptCount(), telling(job).GetRegion(),
 				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(), nil,
+			}
+			if slices.ContainsFunc(job.GetAttempts(), job.Races) {
+				line.Reason = "a second attempt races a slow one"
 			}
 			used := usedBy(job)
 			if line.State == client.Running {

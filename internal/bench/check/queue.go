@@ -107,6 +107,7 @@ func (n *Night) checkRecords(j *job) {
 		n.violate("P2", "an ended job was not there at the end", "%s was %s", j.Name, final.State)
 	}
 	n.checkFence(j)
+	n.checkRaces(j)
 	n.checkSteps(j)
 }
 
@@ -122,8 +123,9 @@ func (n *Night) checkFence(j *job) {
 	if w == nil {
 		return
 	}
-	// The scheduler races no jobs, so binding an attempt makes all earlier ones stale. Nor is a piece bound while its job is being merged.
-	for _, a := range r.Attempts[slices.Index(r.Attempts, *w)+1:] {
+	// Binding an attempt makes all earlier ones stale, unless it races one and loses. Nor is a piece bound while its job is being merged.
+	attempts := line(r.Attempts)
+	for _, a := range attempts[slices.Index(attempts, *w)+1:] {
 		if a.BoundS > w.EndedS {
 			n.violate("P2", "bound after its commit", "%s of %s, at %.3f s", a.ID, j.Name, a.BoundS)
 		} else {

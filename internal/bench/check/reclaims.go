@@ -23,6 +23,8 @@ type Reclaims struct {
 	Displaced            int    `json:"displaced"`
 	LostDisplacedS       Spread `json:"lost_when_displaced_s"`
 	DisplacedOriginBytes int64  `json:"displaced_origin_bytes"`
+	// Races counts the attempts that were bound beside another.
+	Races int `json:"races,omitempty"`
 	// OverOneSave counts those that lost more than an interval and the time to store a save.
 	OverOneSave int      `json:"over_one_save"`
 	Examples    []string `json:"over_one_save_examples,omitempty"`
@@ -47,15 +49,20 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 	var before *history.Execution
 	var outcome string
 	var beforeAt int // among the attempts
-	for i, a := range attempts {
-		e := j.execution(a.ID)
-		crashed := e != nil && e.Crashed
-		if a.UsedTry && !crashed {
+	for _, a := range attempts {
+		if e := j.execution(a.ID); a.UsedTry && (e == nil || !e.Crashed) {
 			r.TriesUsed++
 			if r.TriesUsed <= 10*examples {
 				r.TryExamples = append(r.TryExamples, fmt.Sprintf("%s on %s at %.2f s: %s", a.ID, a.Pilot, a.EndedS, a.Reason))
 			}
 		}
+		if a.Races != "" {
+			r.Races++
+		}
+	}
+	attempts = line(attempts)
+	for i, a := range attempts {
+		e := j.execution(a.ID)
 		if e == nil && a.Outcome == history.PieceDone { // it found all its steps saved
 			e = &history.Execution{Attempt: a.ID, FromS: a.EndedS, ToS: a.EndedS}
 			for _, step := range j.steps[:min(j.end(a), len(j.steps))] {
@@ -68,10 +75,9 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 		if len(e.Results) > 0 && a.Outcome != history.Succeeded {
 			r.StaleResults++
 		}
-		finished := a.Outcome == history.Succeeded || a.Outcome == history.PieceDone
 		// One that started only after it was replaced, as on a pilot that woke late, resumed nothing.
 		// What the attempt before it had done is looked for in the one after.
-		if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && !finished {
+		if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && !finished(a) {
 			continue
 		}
 		if before != nil && j.Saves() && (a.Piece == 0 || a.Piece < len(j.steps)) {
@@ -92,7 +98,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			}
 		}
 		before, outcome, beforeAt = e, a.Outcome, i
-		if finished || crashed && a.UsedTry { // P6 says nothing of what a program's own failure costs
+		if finished(a) || e.Crashed && a.UsedTry { // P6 says nothing of what a program's own failure costs
 			before = nil
 		}
 	}

@@ -99,6 +99,7 @@ func (n *Night) checkSteps(j *job) {
 		}
 	}
 	for _, piece := range j.pieces() {
+		piece = line(piece)
 		for i, a := range piece[:len(piece)-1] {
 			if next := piece[i+1]; a.Outcome == history.PieceDone && next.BoundS < a.EndedS {
 				n.violate("steps", "a stale piece was accepted", "%s of %s was done after %s was bound", a.ID, j.Name, next.ID)
@@ -157,6 +158,7 @@ func (n *Night) measurePieces(r *Report) {
 			p.Cut, p.Pieces = p.Cut+1, p.Pieces+len(pieces)
 		}
 		for _, piece := range pieces {
+			piece = line(piece)
 			for _, a := range piece[:len(piece)-1] {
 				if a.Outcome == history.PieceDone {
 					p.Lost++

@@ -126,6 +126,7 @@ type Attempt struct {
 	EndedS  float64 `json:"ended_s,omitempty"`
 	Outcome string  `json:"outcome,omitempty"` // empty while it runs
 	Reason  string  `json:"reason,omitempty"`
+	Races   string  `json:"races,omitempty"` // the ID of the attempt beside which it was bound
 	UsedTry bool    `json:"used_try,omitempty"`
 }
 

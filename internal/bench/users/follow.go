@@ -131,6 +131,9 @@ func (u *Users) describe(b *batch, j *api.Job, final bool) *history.Job {
 			Pilot: strings.TrimPrefix(a.Pilot, a.Site+"/"), BoundS: u.log.Seconds(time.UnixMilli(a.StartedMs)),
 			UsedTry: a.Outcome >= api.Outcome_OUTCOME_FAILED && a.Outcome <= api.Outcome_OUTCOME_OUT_OF_DISK,
 		}
+		if a.Races != 0 {
+			seen.Races = job.AttemptName(fmt.Sprint(a.Id.GetTask()), fmt.Sprint(a.Id.GetJob()), fmt.Sprint(a.Races), fmt.Sprint(a.Id.GetPiece()))
+		}
 		if a.Outcome != api.Outcome_OUTCOME_UNSPECIFIED {
 			seen.Outcome = strings.ToLower(strings.TrimPrefix(a.Outcome.String(), "OUTCOME_"))
 			seen.EndedS = u.log.Seconds(time.UnixMilli(a.EndedMs))

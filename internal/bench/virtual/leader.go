@@ -90,7 +90,9 @@ func (w *world) lead() {
 		}
 		w.sched.SetPilot(p.id, p.machine())
 		for _, a := range p.attempts {
-			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, w.spec(a.job), w.now-a.bound)
+			spec := w.spec(a.job)
+			spec.ID, spec.Rival = a.id, a.rival()
+			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, spec, w.now-a.bound)
 			if a.movable {
 				w.sched.SetMovable(a.id, a.stalledS)
 			}

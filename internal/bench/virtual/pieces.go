@@ -110,6 +110,10 @@ func (w *world) sendPart(bytes int64, from, to *region) float64 {
 	if from == to || w.cutOff(to) { // a part that cannot go home stays where it was made
 		return w.now
 	}
+	return w.cross(bytes, from, to)
+}
+
+func (w *world) cross(bytes int64, from, to *region) float64 {
 	from.outbound = max(from.outbound, w.now) + float64(bytes)/from.rate
 	to.parts += float64(bytes)
 	w.partBytes += float64(bytes)
@@ -121,7 +125,15 @@ func (w *world) sendPart(bytes int64, from, to *region) float64 {
 func (w *world) storePart(a *attempt) {
 	u := a.job
 	steps := int(u.end - u.id.Piece)
-	w.at(w.sendPart(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
+	bytes, from := int64(steps)*w.StepOutput(u.Job), a.pilot.region
+	stored := w.sendPart(bytes, from, u.home)
+	if a.racer && from == u.home { // its part goes to the stores, and comes back from there
+		stored = w.cross(bytes, from, from)
+	}
+	w.at(stored+w.Latency, func() {
+		if !(referee{w}).ends(a, true) {
+			return
+		}
 		usage := w.usage(a)
 		usage.Part, usage.PartLeft = int64(steps)*w.StepOutput(u.Job), a.pilot.region != u.home
 		w.sched.End(a.id, usage)

@@ -93,6 +93,7 @@ func (w *world) interrupt(a *attempt, save bool) {
 	j := a.job
 	kept := a.from
 	switch {
+	case a.racer:
 	case j.Divisible():
 		kept = max(kept, a.steps.begin(a.steps.at(a.done)))
 	case !j.Checkpoints || j.Tag == scenario.TagFails:

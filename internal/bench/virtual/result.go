@@ -29,8 +29,9 @@ type Result struct {
 	} `json:"slot_s"`
 	Turnaround scenario.Turnarounds `json:"turnaround"`
 	// Bindings counts those of jobs, pieces and merges, and Trims the running attempts that gave up steps.
-	Bindings int `json:"bindings"`
-	Trims    int `json:"trims"`
+	Bindings int   `json:"bindings"`
+	Trims    int   `json:"trims"`
+	Races    Races `json:"races"`
 	// LeftOut counts the events whose effect the model lacks, by action and kind.
 	LeftOut map[string]int `json:"left_out,omitempty"`
 	// LinkBusy is the share of the time, from its region's joining to the lower bound, that each link was in use.
@@ -92,6 +93,7 @@ type tally struct {
 	seconds               [over + 1]float64
 	presentS, redone      float64
 	bindings, trims       int
+	races                 Races
 	partBytes             float64
 	committed             int
 	work, pinnedEvicted   float64
@@ -215,6 +217,7 @@ func (w *world) result() *Result {
 		r.Night = w.night(r)
 	}
 	r.Turnaround.Tasks, r.Bindings, r.Trims = nil, w.bindings, w.trims
+	r.Races = w.races
 	r.InboundShare += w.partBytes / max(w.Bounds.ReadBytes, 1)
 	if n := len(w.smallExtra); n > 0 {
 		slices.Sort(w.smallExtra)

@@ -183,8 +183,9 @@ func (w *world) decide() {
 	}
 
 	for _, b := range bound {
-		w.bind(b)
+		w.launch(w.cut(b), b)
 	}
+	referee{w}.remedy()
 	for _, t := range w.sched.Trims() {
 		w.after(w.Latency/2, func() { w.trim(t) })
 	}

@@ -41,6 +41,8 @@ type unit struct {
 	saved    float64 // seconds of the job's compute that are behind its checkpoint
 	savedLag float64 // how much longer than that they took
 	savedIn  string
+	live     []*attempt // as the log has it
+	raced    int
 }
 
 type pilot struct {
@@ -76,7 +78,7 @@ type attempt struct {
 	bound, stalledS float64
 	pace            float64 // seconds of compute in a second
 	lag             float64 // how much longer than its compute that has taken
-	movable         bool
+	movable, racer  bool
 	reads           []read   // that it has yet to finish
 	awaits          *replica // which lacks some of the first
 	flow            *flow    // of the first, or of its output
@@ -185,8 +187,8 @@ func (w *world) spec(u *unit) schedule.Job {
 	return spec
 }
 
-func (w *world) bind(b schedule.Binding) {
-	j, p := w.cut(b), w.living[b.Pilot]
+func (w *world) launch(j *unit, b schedule.Binding) *attempt {
+	p := w.living[b.Pilot]
 	j.waiting = false
 	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now, pace: p.Pace()}
 	if j.Divisible() {
@@ -195,12 +197,12 @@ func (w *world) bind(b schedule.Binding) {
 	}
 	a.done = a.from
 	w.bindings++
-	w.attempts[a.id] = a
+	w.attempts[a.id], j.live = a, append(j.live, a)
 	p.attempts = append(p.attempts, a)
 	w.cores[starting] += j.Cores
 	if p.id != b.Pilot { // it has died, which the leader has yet to learn
 		w.become(a, over)
-		return
+		return a
 	}
 	start := w.Latency
 	for _, id := range b.Preempts {
@@ -217,7 +219,7 @@ func (w *world) bind(b schedule.Binding) {
 		wait, goesOn := w.prepare(a)
 		if start += wait; !goesOn {
 			w.after(start, func() { w.restart(a) })
-			return
+			return a
 		}
 	}
 	if j.Divisible() || w.extended {
@@ -233,6 +235,7 @@ func (w *world) bind(b schedule.Binding) {
 			}
 		})
 	}
+	return a
 }
 
 // prepare readies an attempt of an extended scenario, and returns how long that takes. A merge whose parts are lost does not go on.
@@ -394,6 +397,9 @@ func (w *world) report(a *attempt) {
 		w.retry(a, api.Cause_CAUSE_PROGRAM)
 		return
 	}
+	if !(referee{w}).ends(a, true) {
+		return
+	}
 	usage, t := w.usage(a), &w.tasks[a.id.Task]
 	usage.Output = w.Output(a.job.Job)
 	w.sched.End(a.id, usage)
@@ -437,6 +443,9 @@ func (w *world) end(j *unit) {
 // retry is the leader's learning that an attempt has ended unfinished.
 func (w *world) retry(a *attempt, cause api.Cause) {
 	w.sched.End(a.id, nil)
+	if !(referee{w}).ends(a, false) {
+		return
+	}
 	if j := a.job; w.judge(a, cause) {
 		j.id.Attempt++
 		j.waiting = true

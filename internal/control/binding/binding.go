@@ -64,8 +64,10 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	past := piece.Past()
 	final := past.FinalOnReach(id.GetAttempt())
 	binding.Confirmed, binding.AwaitStores = past.Confirmed(id), past.AwaitsStores()
-	if !piece.Whole() {
+	if binding.Race = job.Race(id); !piece.Whole() {
 		binding.Piece = b.piece(piece, final)
+		// Caches look after a piece's part with the highest number, which may be that of a racer who has lost.
+		binding.Piece.ToStores = binding.GetPiece().GetToStores() || binding.GetRace() != nil
 	}
 	settings := b.directory.GetLayout().GetSettings()
 	binding.YieldAfterS = past.YieldAfter(b.directory.Lease().Seconds(), settings.GetMaxWaitS())

@@ -76,7 +76,8 @@ func (g *generation) awaitBatches() {
 }
 
 // propose logs a binding. If the job's last attempt is an orphan, this is the moment at which it is given up.
-func (r *reconciler) propose(b schedule.Binding) {
+// raced is nil, or the live attempt that it races.
+func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 	p := r.pilots[b.Pilot]
 	if old := r.orphans[b.ID.JobID]; old != nil {
 		r.giveUp(old)
@@ -90,6 +91,9 @@ func (r *reconciler) propose(b schedule.Binding) {
 	a.steps, a.returned = b.Steps, b.Returns
 	if b.End-b.ID.Piece < b.Steps {
 		a.end, bound.EndStep, bound.Steps = b.End, b.End, b.Steps
+	}
+	if a.race(raced); raced != nil {
+		bound.Races, bound.RacesFrom = raced.id.Attempt, raced.usage.GetNextStep()
 	}
 	r.log(&queue.Op{Bind: &queue.Run{
 		Attempt:     bound,

@@ -21,6 +21,9 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	if why != "" && (o == api.Outcome_OUTCOME_SYSTEM_FAULT || o == api.Outcome_OUTCOME_RECLAIMED) {
 		return retry.Recast(report, api.Cause_CAUSE_PROGRAM, why+": split the work into more jobs")
 	}
+	if a.moved && retry.CauseOf(report) == api.Cause_CAUSE_STOPPED {
+		return retry.Recast(report, api.Cause_CAUSE_STOPPED, "it was moved, since it should end sooner on another machine")
+	}
 	if !a.ending && retry.Doubtful(report) {
 		if past := r.past(a); past != nil {
 			past.Returned = a.returned && r.Known(queue.Nights) // or the log could not count the repeats

@@ -25,6 +25,8 @@ type attempt struct {
 	cause      api.Cause // of that end
 	returned   bool      // its job may have gone back to where it failed, because better machines were busy
 	displaced  bool      // it is to save and leave
+	moved      bool      // and that because it would end sooner elsewhere
+	rival      *attempt  // that it races, or that races it
 	seen       bool      // its pilot has listed it
 	listed     bool      // in the pilot's newest request
 	stall      health.Stall
@@ -78,6 +80,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		at := run.GetAttempt()
 		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
+		a.race(r.attempts[schedule.AttemptID{JobID: id.JobID, Attempt: at.GetRaces()}])
 		a.returned = true // only that leader knew
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.pins.inherited[p.region] = append(r.pins.inherited[p.region], id)
@@ -107,6 +110,9 @@ func (a *attempt) wholeJob() schedule.JobID { return schedule.JobID{Task: a.id.T
 func (r *reconciler) untrack(a *attempt) {
 	delete(r.attempts, a.id)
 	delete(r.oversized, a)
+	if a.rival != nil {
+		a.rival.rival, a.rival = nil, nil
+	}
 	if a.usage.GetUnsaved() != "" {
 		r.unsaved.set(a, false)
 	}

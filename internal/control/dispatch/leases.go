@@ -127,6 +127,10 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 	if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
 		return
 	}
+	if a.outlived() { // its job has been bound elsewhere already
+		r.giveUp(a)
+		return
+	}
 	j := r.job(a.id.JobID)
 	r.pins.pin(a, j)
 	r.sched.End(a.id, nil)

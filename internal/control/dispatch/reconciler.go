@@ -162,9 +162,10 @@ func (r *reconciler) turn(inbox []func()) {
 	if r.roomKnown() && !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
 		bound, more := r.sched.Match()
 		for _, b := range bound {
-			r.propose(b)
+			r.propose(b, nil)
 		}
 		r.askForTrims()
+		races{r}.remedy()
 		r.flush() // the log writes while the links are planned
 		if !r.caches.snapshotsArriving() {
 			more = r.caches.plan() || more

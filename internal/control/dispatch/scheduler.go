@@ -40,6 +40,7 @@ type decisions interface {
 	Due() float64
 	Match() (bound []schedule.Binding, more bool)
 	Trims() []schedule.Trim
+	Remedies(rival func(schedule.AttemptID) (schedule.Job, bool)) schedule.Remedies
 	Repack(region string, patience func(pilot uint64) float64) []schedule.Dismissal
 }
 

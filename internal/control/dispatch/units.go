@@ -56,7 +56,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Share = share(p)
 	}
 	for _, run := range p.Earlier {
-		if a := run.GetAttempt(); j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
+		if a := run.GetAttempt(); j.Saves && (run.Live() && !run.Racer() || a.GetUsage().GetSaves() > 0) {
 			u.Resume = a.GetRegion()
 		}
 	}
@@ -110,7 +110,9 @@ func nearParts(j *queue.Job) (best string) {
 // unit describes what a runs of its job j.
 func (a *attempt) unit(j *queue.Job) schedule.Job {
 	u := unit(a.id.Task, j.Piece(a.id.Piece, a.end))
-	u.ID = a.id
+	if u.ID = a.id; a.rival != nil {
+		u.Rival = a.rival.id.Attempt
+	}
 	return u
 }
 

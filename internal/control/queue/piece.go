@@ -83,6 +83,14 @@ func (j *Job) Running(id *api.AttemptID) *Piece {
 	return j.Piece(id.GetPiece(), end)
 }
 
+// Race says where an attempt of the job starts from if it races another, and is nil if it does not.
+func (j *Job) Race(id *api.AttemptID) *api.Race {
+	if i := j.History.index(id); i >= 0 && j.Earlier[i].Racer() {
+		return &api.Race{FromStep: j.Earlier[i].GetAttempt().GetRacesFrom()}
+	}
+	return nil
+}
+
 // WaitingPieces returns what waits of the steps from first up to end, in which the merge counts as the step after the last.
 func (j *Job) WaitingPieces(first, end uint32) (pieces []*Piece) {
 	h := j.History

@@ -38,7 +38,7 @@ func (p *Past) Steer(u *spec.Job) {
 				misses = append(misses, Place(a.GetSite(), a.GetHost(), a.GetPilot()))
 			}
 		}
-		if !u.Saves && r.job != aTry {
+		if !u.Saves && r.job != aTry && !a.GetOutlived() {
 			u.Lost = append(u.Lost, max(a.GetUsage().GetWallS()-a.GetUsage().GetStalledS(), 0))
 		}
 		u.Starved = u.Starved || CauseOf(a) == api.Cause_CAUSE_STARVED

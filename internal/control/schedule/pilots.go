@@ -11,6 +11,7 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 		p.JoinSite()
 		p.Free = state.Size{Resources: m.Resources, MachineDisk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
 		s.state.Pilots[id] = p
+		s.state.Speeds.Join(p)
 		s.state.Refresh(p)
 	}
 	p.Machine.Deadline = m.Deadline
@@ -36,6 +37,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	}
 	p.Gone = true
 	s.state.NoteAway(p)
+	s.state.Speeds.Leave(p)
 	if p.Only != nil {
 		p.Only.Pilots--
 	}

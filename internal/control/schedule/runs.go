@@ -98,6 +98,7 @@ func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
 		}
 	})
 	s.start(j, p, s.state.Now-age)
+	s.races.pair(s.runs[spec.ID], s.runs[AttemptID{JobID: spec.ID.JobID, Attempt: spec.Rival}])
 }
 
 // boundJob makes the record of a job that was bound without passing through the window. It calls tell while the job's files are known.
@@ -140,7 +141,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 		return
 	}
 	j := v.Job
-	v.Step = max(v.Step, u.Next)
+	s.state.Hear(v, u.Computed, u.Next)
 	j.Task.LongestRun = max(j.Task.LongestRun, j.Done+u.Computed)
 	if v.Observed || !j.Task.Streams {
 		return
@@ -201,6 +202,9 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	delete(s.runs, id)
 	j := r.Job
 	r.Ended = true
+	if r.Rival != nil {
+		r.Rival.Rival, r.Rival = nil, nil
+	}
 	s.settleOutput(r, finished)
 	s.state.Count(j, -1)
 	r.Pilot.Free.Disk += j.Need.Disk
@@ -210,6 +214,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 		s.stager.Ended(j, j.RanIn)
 	}
 	if finished != nil && finished.Computed > 0 {
+		s.state.LearnSpeed(r, finished.Computed)
 		s.learn(j, finished)
 		if j.Share < 1 {
 			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32

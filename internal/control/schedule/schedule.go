@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/internal/control/schedule/matching"
 	"example.org/tess/internal/control/schedule/preemption"
+	"example.org/tess/internal/control/schedule/racing"
 	"example.org/tess/internal/control/schedule/staging"
 	"example.org/tess/internal/control/schedule/state"
 )
@@ -22,6 +23,7 @@ type Scheduler struct {
 	stager    *staging.Stager
 	matcher   *matching.Matcher
 	preempter *preemption.Preempter
+	steward   *racing.Steward
 
 	tasks    map[uint64]*state.Task
 	jobs     map[jobNumber]*state.Job // the first of each job's units in the window
@@ -32,6 +34,7 @@ type Scheduler struct {
 	bound    []Binding                // since the last Match
 	inputs   int                      // of the jobs in the window
 	sweep    sweep
+	races    races
 	review   float64 // when the periodic review is next due
 }
 
@@ -44,6 +47,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 	s.stager = staging.New(s.state)
 	s.matcher = matching.New(s.stager)
 	s.preempter = preemption.New(s.matcher)
+	s.steward = racing.New(s.matcher)
 	s.state.Length, s.state.Capacity = cfg.Lease, 1
 	return s, s.Configure(cfg)
 }
@@ -111,11 +115,14 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		s.rebalanceIfChanged()
 		s.stager.Greet(s.place)
 	}
-	more = s.matcher.Match(s.bind) || more
+	more = s.matcher.Match(func(j *state.Job, p *state.Pilot) { s.bind(j, s.steward.Faster(j, p)) }) || more
 	for _, v := range s.sweep.runs {
 		if v.Index > 0 {
 			successor, leaving := s.preempter.ReviewRun(v)
 			s.preempt(v.Pilot, successor, leaving)
+		}
+		if v.Index > 0 && s.steward.Judge(v) != racing.None {
+			s.races.stragglers = append(s.races.stragglers, v)
 		}
 	}
 	clear(s.sweep.runs)

@@ -6,6 +6,8 @@ import "example.org/tess/internal/control/schedule/spec"
 type (
 	Config    = spec.Config
 	Binding   = spec.Binding
+	Remedies  = spec.Remedies
+	Race      = spec.Race
 	Trim      = spec.Trim
 	Orders    = spec.Orders
 	Stage     = spec.Stage

@@ -106,10 +106,12 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 			where = a.Piece() + ", " + where
 		}
 		switch {
+		case run.Live() && listed.Races(a):
+			lines.say("%s races attempt %d, which is taking longer than it should; the first to finish counts, and the other costs no try", where, a.GetRaces())
 		case run.Live() && a.Piece() != "": // told above
 		case run.Live():
 			lines.say("%s began %s ago", where, since(time.UnixMilli(a.GetStartedMs())))
-		case retry.CostsTry(a.GetOutcome()):
+		case retry.CostsTry(a.GetOutcome()) && !a.GetOutlived():
 			lines.say("%s: %s", where, retry.Describe(a))
 		case !queue.Finished(a.GetOutcome()):
 			lines.say("%s cost no try: %s", where, retry.Describe(a))

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/job/fault"
@@ -73,8 +74,15 @@ func (a *Attempt) saves() bool {
 	return a.runner.cfg.Checkpoints != nil && !a.plan.Gathers() && (a.plan.Steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
 }
 
-// resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh.
+// resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh, but a racer gives up, since it could not save.
 func (a *Attempt) resume(ctx context.Context) error {
+	if err := a.load(ctx); err != nil || a.progress.Next() >= int(a.b.GetRace().GetFromStep()) {
+		return err
+	}
+	return fault.New(api.Outcome_OUTCOME_STOPPED, "it left the race, since it found no save of the earlier steps").Because(api.Cause_CAUSE_OUTRUN)
+}
+
+func (a *Attempt) load(ctx context.Context) error {
 	if !a.saves() || len(a.b.GetResume()) == 0 {
 		return nil
 	}
@@ -119,7 +127,7 @@ func (a *Attempt) resume(ctx context.Context) error {
 
 func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saves.Saver {
 	cfg := saves.Config{Binding: a.b, Spool: a.spool, Meter: a.meter, Settings: a.runner.cfg.Settings, Abort: abort}
-	if a.saves() {
+	if a.saves() && a.b.GetRace() == nil {
 		cfg.Keeper = a.runner.cfg.Checkpoints
 	}
 	return saves.Start(ctx, cfg)

@@ -113,15 +113,20 @@ func Left(length, done float64) float64 {
 	return max((length-done+math.Hypot(length-done, length/3))/2, length/8)
 }
 
+// Variance is that of the logarithm of a job's run time over its Length.
+func (m *Model) Variance(t *Task) float64 {
+	usual := m.laterMiss.or(0.1)
+	if n := float64(t.Finished); n > 0 {
+		return (t.misses + samples*usual) / (n - 1 + samples) * (1 + 1/n)
+	}
+	return max(m.firstMiss.or(0.25), 2*usual)
+}
+
 // Worst is like Left, should the job prove one of the longest few of its task's so many: at least two deviations above the mean,
 // and more once it has overrun that. Run times are taken to be log-normal.
 func (m *Model) Worst(t *Task, jobs uint32, length, done float64) float64 {
 	const few = 32
-	usual := m.laterMiss.or(0.1)
-	variance := max(m.firstMiss.or(0.25), 2*usual)
-	if n := float64(t.Finished); n > 0 {
-		variance = (t.misses + samples*usual) / (n - 1 + samples) * (1 + 1/n)
-	}
+	variance := m.Variance(t)
 	var over float64
 	if done > length {
 		over = math.Log(done / length)

@@ -96,7 +96,7 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 // Takes reports whether p may start j now, if j fits.
 func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 	u, r := j.Task.Owner, p.Shape.Region
-	return !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && m.stager.Admits(j, r)
+	return !u.Capped && (p.Only == nil || p.Only == u) && !m.Avoids(j, p) && !m.TooSlow(j, p) && m.stager.Admits(j, r)
 }
 
 // choose returns the job that p should start now, if any.

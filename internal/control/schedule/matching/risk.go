@@ -39,6 +39,14 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	return 0
 }
 
+// LifeOfRacer is the same for an attempt that races j. It risks nothing while j runs, but may come to be alone.
+func (m *Matcher) LifeOfRacer(j *state.Job) float32 {
+	if m.risksTooMuch(j) {
+		return state.Steady
+	}
+	return 0
+}
+
 // unknownLength reports whether neither j's owner nor its task has said anything of how long it takes.
 func unknownLength(j *state.Job) bool {
 	return j.Task.RunTimes.Finished == 0 && j.Features.Estimate == 0

@@ -66,6 +66,8 @@ type Job struct {
 	Preempted int
 	// Interrupted counts all the earlier attempts, those included.
 	Interrupted int
+	// Rival, in a unit that is adopted, is the number of another live attempt of the same steps. The later of the two races the earlier.
+	Rival uint32
 
 	// The unit is steps ID.Piece to End-1 of the job's Steps. A merge has none, and begins at Steps.
 	End, Steps uint32

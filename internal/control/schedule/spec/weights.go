@@ -38,6 +38,11 @@ type Weights struct {
 	Lag      float64 // and lags who lacks this part of their share
 	Starve   float64 // how long narrower jobs may overtake a wide one before a pilot is reserved for it
 
+	// Stragglers.
+	Slow      float64 // the speed, over the average, under which a machine gets no job that would end the night there
+	Straggler float64 // the part of the time that is left that a run must need to be moved or raced
+	Sooner    float64 // how many times as long it must need where it is as on the other machine
+
 	// Pieces.
 	Piece    float64 // the longest piece, over the time that its regions have left
 	Trim     float64 // and the longest that is not trimmed for an idle slot
@@ -52,6 +57,7 @@ func DefaultWeights() Weights {
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
+		Slow: 0.7, Straggler: 0.65, Sooner: 1.2,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
 	}
 }

@@ -44,6 +44,7 @@ type Grid struct {
 	Cores   int     // of the same
 
 	Forecast forecast.Model
+	Speeds   Speeds
 	Plan     balance.Plan
 	outlook
 	gridFlows

@@ -76,6 +76,7 @@ type Job struct {
 
 	Waiting          bool
 	Cautious         float64 // since when it has been ready for a machine that is never reclaimed
+	Choosy           float64 // since when it has refused a slow one
 	Entered          float64
 	Spots            []Spot // by region
 	Reserved         *Pilot // which is making room for it
@@ -177,7 +178,15 @@ type Run struct {
 	Ended    bool
 	Released bool // its cores and memory are free again
 	runFlows
+
+	Leaving   bool    // it has been asked to move to a faster machine
+	RaceAfter float64 // when a racer may be sought for it again
+	Rival     *Run    // that runs the same steps
+	Progress
 }
+
+// Racing reports whether v races an older attempt that is still live.
+func (v *Run) Racing() bool { return v.Rival != nil && v.Rival.Job.ID.Attempt < v.Job.ID.Attempt }
 
 // List counts v among the runs that hold cores.
 func (s *Grid) List(v *Run) {
@@ -204,7 +213,8 @@ func (s *Grid) Review(v *Run) {
 	j, ran := v.Job, s.Now-v.Started
 	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
 	if !j.Divisible() || v.Step >= j.End || v.Step <= j.Next {
-		v.setLeft(forecast.Left(length, j.Done+ran))
+		speed := s.Speeds.Speed(v.Pilot)
+		v.setLeft(forecast.Left(length, j.Done+ran*speed) / speed)
 		return
 	}
 	// Its own pace counts for more than the forecast, the more of its steps it has finished.

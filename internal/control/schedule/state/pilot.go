@@ -22,6 +22,7 @@ type Pilot struct {
 	Leaving    []spec.AttemptID // preempted for the job that is being bound
 	SpareSince float64          // when it last had no free core, or took a job
 	Congested  bool             // its network is full, so it gets work last
+	Pace       Pace
 	IsFresh    bool
 	Offer      *offer
 	inOffer    int

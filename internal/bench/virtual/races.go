@@ -1,0 +1,109 @@
+package virtual
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/retry"
+	"example.org/tess/internal/control/schedule"
+)
+
+// Races counts what was done about stragglers.
+type Races struct {
+	Started int `json:"started"`
+	Won     int `json:"won"`      // by the racer
+	Yielded int `json:"gave_way"` // to other work
+	Moved   int `json:"moved"`
+	// LostS is the slot time of the attempts that lost or gave way.
+	LostS float64 `json:"lost_slot_s"`
+}
+
+// A referee does for races what the dispatcher and the log do.
+type referee struct{ *world }
+
+// remedy carries out the scheduler's remedies.
+func (r referee) remedy() {
+	all := r.sched.Remedies(r.rival)
+	for _, race := range all.Races {
+		raced := r.attempts[race.Of]
+		u := raced.job
+		if u.Divisible() {
+			if saved := raced.steps.begin(int(u.end) - 1); saved > raced.from {
+				u.saved, u.savedIn = saved, raced.pilot.region.name
+			}
+		}
+		u.id, u.raced = race.ID, u.raced+1
+		r.races.Started++
+		r.launch(u, race.Binding).racer = true
+	}
+	for _, id := range all.Moves {
+		if a := r.attempts[id]; a != nil {
+			r.races.Moved++
+			r.after(r.Latency+r.leaveS(), func() { r.preempt(a.pilot, id) })
+		}
+	}
+	for _, id := range all.Stops {
+		for _, u := range r.unitsOf(id.JobID) {
+			if i := slices.IndexFunc(u.live, func(a *attempt) bool { return a.id == id }); i >= 0 {
+				r.races.Yielded++
+				r.kill(u.live[i])
+				r.retry(u.live[i], api.Cause_CAUSE_OUTRUN)
+			}
+		}
+	}
+}
+
+func (r referee) rival(id schedule.AttemptID) (schedule.Job, bool) {
+	a := r.attempts[id]
+	if a == nil || a.job.raced >= retry.MostRaces {
+		return schedule.Job{}, false
+	}
+	spec := r.spec(a.job)
+	spec.ID.Attempt++
+	if a.job.Divisible() {
+		spec.Next = spec.End - 1
+	}
+	return spec, true
+}
+
+// ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or was the last to be live.
+func (r referee) ends(a *attempt, finished bool) bool {
+	u := a.job
+	i := slices.Index(u.live, a)
+	if i < 0 {
+		return false
+	}
+	u.live = slices.Delete(u.live, i, i+1)
+	if !finished {
+		return len(u.live) == 0
+	}
+	for _, loser := range u.live {
+		r.kill(loser)
+		r.sched.End(loser.id, nil)
+	}
+	if u.live = nil; a.racer {
+		r.races.Won++
+	}
+	return true
+}
+
+// kill stops a on its pilot, whether it computes or uploads.
+func (r referee) kill(a *attempt) {
+	p, is := a.pilot, func(o *attempt) bool { return o == a }
+	r.races.LostS += (r.now - a.bound) * float64(a.job.Cores)
+	r.interrupt(a, false)
+	p.attempts = slices.DeleteFunc(p.attempts, is)
+	if p.uploads = slices.DeleteFunc(p.uploads, is); len(p.uploads) > 0 {
+		r.upload(p.uploads[0])
+	}
+}
+
+// rival is the number of the attempt that a races, or that races it.
+func (a *attempt) rival() uint32 {
+	for _, other := range a.job.live {
+		if other != a {
+			return other.id.Attempt
+		}
+	}
+	return 0
+}

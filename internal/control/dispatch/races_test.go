@@ -1,0 +1,120 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+// A straggler is the first job of a task, whose pilot has saved its first step and hangs in the second. The others have ended.
+type straggler struct {
+	*grid
+	slow  *pilot
+	first *api.Binding
+	task  uint64
+}
+
+const raceLease = time.Second
+
+func straggle(g *grid) straggler {
+	s := straggler{grid: g, slow: g.pilot("slow")}
+	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}, Slices: 2}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
+	s.task = g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
+		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
+	}}}).ID
+	s.first = s.slow.take()
+	helper := g.pilot("helper") // on the same host, so never a racer
+	for done := map[uint32]bool{}; len(done) < 8; { // the last ones would be cut
+		b := helper.takeFrom(s.slow, s.hanging(), 30*time.Second)
+		req := helper.success(b, "a", "b")
+		req.Reports[0].Usage.WallS, done[b.Id.Job] = 0.1, true
+		helper.until("it commits", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+	}
+	for job := range uint32(29) {
+		g.command(&queue.Command{Kind: &queue.Command_Control{Control: &queue.Control{Action: queue.Control_ACTION_CANCEL, Task: s.task, Jobs: []uint32{job + 1}}}})
+	}
+	helper.sync(&api.SyncRequest{Leaving: true})
+	return s
+}
+
+func (s straggler) hanging() *api.SyncRequest {
+	req := holding(s.first)
+	req.Held[0].Usage = &api.Usage{NextStep: 1, Saves: 1, SavedS: 0.05, WallS: 1000} // it never waits for input
+	return req
+}
+
+func (s straggler) runs() []*queue.Run { return s.job(s.task).Earlier }
+
+func (s straggler) race() (*pilot, *api.Binding) {
+	s.t.Helper()
+	p := s.pilotAt("s1", "fast")
+	b := p.takeFrom(s.slow, s.hanging(), 30*time.Second)
+	if b.GetRace().GetFromStep() != 1 || len(b.Resume) != 1 || b.Resume[0].Attempt != 1 {
+		s.t.Fatalf("the racer's binding is %v", b)
+	}
+	return p, b
+}
+
+func TestARaceOutlivesItsLeaderAndItsLoserIsStopped(t *testing.T) {
+	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
+	fast, b := s.race()
+	s.depose()
+	s.elect()
+	fast.succeed(b, "a", "b")
+	s.slow.until("the loser is stopped", s.hanging(), func(r *api.SyncResponse) bool { return len(r.Stop) > 0 })
+	if resp := s.slow.succeed(s.first, "a", "b"); len(resp.Committed) > 0 {
+		t.Error("the loser is told that it has won")
+	}
+	s.expectCommitted(s.task, 2)
+}
+
+func TestARacerGivesWayToAWaitingJobUnderANewLeaderToo(t *testing.T) {
+	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
+	fast, b := s.race()
+	s.depose()
+	s.elect()
+	other := s.submitAs("bob", 1)
+	fast.until("it gets the waiting job", holding(b), func(r *api.SyncResponse) bool {
+		s.slow.sync(s.hanging())
+		return len(r.Bindings) > 0 && r.Bindings[0].Id.Task == other
+	})
+	if runs := s.runs(); !runs[0].Live() || runs[1].Attempt.Cause != api.Cause_CAUSE_OUTRUN {
+		t.Fatal(runs)
+	}
+}
+
+func TestARacerTakesOverFromASilentPilot(t *testing.T) {
+	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
+	fast, b := s.race()
+	idle := s.pilotAt("s2", "idle")
+	fast.until("the first attempt is given up", holding(b), func(*api.SyncResponse) bool {
+		if got := idle.sync(nil).Bindings; len(got) > 0 {
+			t.Fatalf("a third pilot got %v", got[0].Id)
+		}
+		return !s.runs()[0].Live()
+	})
+	fast.succeed(b, "a", "b")
+	s.expectCommitted(s.task, 2)
+}
+
+func TestRelease06NeitherLogsNorRunsARacer(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: raceLease.Seconds()})
+	g.oldMember.Store(true)
+	s := straggle(g)
+	p := s.pilotAt("s2", "new")
+	if b := p.takeFrom(s.slow, s.hanging(), 8*raceLease); b != nil {
+		t.Fatalf("beside an old member, %v was bound", b.Id)
+	}
+	p.sync(&api.SyncRequest{Leaving: true})
+	p = s.pilotAt("s2", "old")
+	p.tags = slices.DeleteFunc(p.tags, func(tag string) bool { return tag == api.NightsTag })
+	p.sync(nil)
+	g.oldMember.Store(false)
+	if b := p.takeFrom(s.slow, s.hanging(), 6*raceLease); b != nil {
+		t.Fatalf("an old pilot got %v", b.Id)
+	}
+	s.race()
+}

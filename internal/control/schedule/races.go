@@ -1,0 +1,76 @@
+package schedule
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/racing"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// races is what the Scheduler keeps between calls of Remedies.
+type races struct {
+	stragglers []*state.Run // that the sweep has found
+	racers     []*state.Run // and some runs that are not, or no longer
+	checked    float64      // when it was last asked whether other work could use their slots
+}
+
+// Remedies decides what to do about stragglers. Call it after Match, and Match again if it stops any.
+//
+// rival describes the steps of a live attempt as its next attempt would have them, unless it may not be raced.
+// Racers count as running until they are ended, as in Match. One whose rival is ended first is an attempt like any other.
+func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
+	if g := s.state; g.Now >= s.races.checked+g.Config.Lease/reviewsPerLease {
+		s.races.checked = g.Now
+		s.races.racers = slices.DeleteFunc(s.races.racers, func(v *state.Run) bool {
+			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && s.steward.Wanted(v) {
+				all.Stops = append(all.Stops, v.Job.ID)
+				s.End(v.Job.ID, nil)
+			}
+			return !v.Racing()
+		})
+	}
+	for _, v := range s.races.stragglers {
+		if v.Index == 0 {
+			continue
+		}
+		switch s.steward.Judge(v) {
+		case racing.Move:
+			v.Leaving, v.Movable, all.Moves = true, false, append(all.Moves, v.Job.ID)
+		case racing.Race:
+			v.RaceAfter = s.state.Now + racing.LeastGainLeases*s.state.Config.Lease
+			if spec, ok := rival(v.Job.ID); ok && s.runs[spec.ID] == nil {
+				all.Races = append(all.Races, s.race(v, spec)...)
+			}
+		case racing.None:
+		}
+	}
+	clear(s.races.stragglers)
+	s.races.stragglers = s.races.stragglers[:0]
+	return all
+}
+
+// race starts spec beside v, if there is a pilot for it.
+func (s *Scheduler) race(v *state.Run, spec Job) []Race {
+	var p *state.Pilot
+	j := s.boundJob(v.Job.Task.Task, spec, func(j *state.Job) {
+		j.Need.Time, j.Need.Life = max(j.Need.Time, float64(j.Length)), s.matcher.LifeOfRacer(v.Job)
+		if p = s.steward.Host(v, j); p != nil {
+			j.RanIn = p.Shape.Region
+			s.stager.Started(j, j.RanIn)
+		}
+	})
+	if p == nil {
+		return nil
+	}
+	s.start(j, p, s.state.Now)
+	s.races.pair(v, s.runs[j.ID])
+	return []Race{{Binding: Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}, Of: v.Job.ID}}
+}
+
+// pair records that the later of two runs races the other, if both are known.
+func (r *races) pair(v, w *state.Run) {
+	if v != nil && w != nil && v.Rival == nil && w.Rival == nil {
+		v.Rival, w.Rival, v.Job.CutFrom, w.Job.CutFrom = w, v, v.Job.End, w.Job.End
+		r.racers = append(r.racers, v, w)
+	}
+}

@@ -1,0 +1,100 @@
+package schedule
+
+import "testing"
+
+// uneven is a grid of one-core machines, of which the first has run jobs at a third of the others' speed.
+type uneven struct {
+	*rig
+	pilots []uint64
+}
+
+func newUneven(t *testing.T, machines int) uneven {
+	g := uneven{rig: newRig(t, Config{})}
+	for range machines {
+		g.pilots = append(g.pilots, g.join(Machine{Region: "r", Resources: Resources{Cores: 1}}))
+	}
+	g.submit(Task{User: "bob"}, many(40*machines, Job{Estimate: 100})...)
+	for bound := g.match(); len(bound) > 0; bound = g.match() {
+		for _, b := range bound {
+			took := 100.0
+			if b.Pilot == g.pilots[0] {
+				took = 300
+			}
+			g.End(b.ID, &Usage{Computed: took})
+		}
+	}
+	return g
+}
+
+// fill gives each machine a job of an hour, and returns the slow one's.
+func (g uneven) fill(j Job) (slow Binding, others []Binding) {
+	j.Estimate = 3600
+	for range g.pilots {
+		g.submit(Task{User: "ada"}, j)
+	}
+	bound := g.match()
+	if len(bound) != len(g.pilots)-1 {
+		g.t.Fatalf("the slow machine is %d, and long jobs were bound so: %v", g.pilots[0], bound)
+	}
+	g.Advance(g.state.Now + 4*3600) // by when waiting has cost more than the slow machine would
+	return g.match()[0], bound
+}
+
+func (g uneven) remedies(after float64) Remedies {
+	g.Advance(g.state.Now + after)
+	g.match()
+	return g.Remedies(func(id AttemptID) (Job, bool) {
+		id.Attempt++
+		return Job{ID: id, Estimate: 3600}, true
+	})
+}
+
+func TestAStragglerIsRacedOnlyOnASlotThatNobodyWants(t *testing.T) {
+	g := newUneven(t, 6)
+	slow, others := g.fill(Job{})
+	if all := g.remedies(300); len(all.Races) > 0 {
+		t.Fatalf("with no idle slot: %v", all)
+	}
+	g.End(others[0].ID, nil)
+	all := g.remedies(60)
+	if len(all.Races) != 1 || all.Races[0].Of != slow.ID || all.Races[0].Pilot != others[0].Pilot {
+		t.Fatalf("with an idle slot: %v", all)
+	}
+	if again := g.remedies(60); len(again.Races)+len(again.Stops) > 0 {
+		t.Fatalf("with nothing new: %v", again)
+	}
+	task := g.submit(Task{User: "bob"}, Job{Estimate: 100})
+	if stops := g.remedies(5).Stops; len(stops) != 1 || stops[0] != all.Races[0].ID {
+		t.Fatalf("with a waiting job, these are stopped: %v", stops)
+	}
+	g.expect([2]uint64{task, others[0].Pilot})
+}
+
+func TestARacerThatIsLeftAloneKeepsItsSlot(t *testing.T) {
+	g := newUneven(t, 6)
+	slow, others := g.fill(Job{})
+	g.End(others[0].ID, nil)
+	if all := g.remedies(300); len(all.Races) != 1 {
+		t.Fatal(all)
+	}
+	g.RemovePilot(slow.Pilot)
+	g.End(slow.ID, nil)
+	g.submit(Task{User: "bob"}, Job{Estimate: 100})
+	if all := g.remedies(60); len(all.Stops) > 0 {
+		t.Fatal(all)
+	}
+}
+
+func TestAStragglerThatSavesIsMovedOnce(t *testing.T) {
+	g := newUneven(t, 6)
+	slow, others := g.fill(Job{Saves: true})
+	for _, b := range append(others, slow) {
+		g.SetMovable(b.ID, 0)
+	}
+	if all := g.remedies(300); len(all.Races) > 0 || len(all.Moves) != 1 || all.Moves[0] != slow.ID {
+		t.Fatal(all)
+	}
+	if all := g.remedies(60); len(all.Moves) > 0 {
+		t.Fatal(all)
+	}
+}

@@ -1,0 +1,163 @@
+// Package racing finds the runs that will end long after the others, and better machines for them.
+package racing
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/matching"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// A Steward watches for stragglers.
+type Steward struct {
+	*state.Grid
+	matcher *matching.Matcher
+}
+
+// New returns a steward that leaves to a matcher every slot that it can use.
+func New(m *matching.Matcher) *Steward { return &Steward{m.Grid, m} }
+
+// A Remedy is what would make a run end sooner.
+type Remedy int
+
+// The remedies. One with steps that it has not started gives those up first, which is the preempter's business.
+const (
+	None Remedy = iota
+	Move        // it saves, leaves, and is bound again
+	Race        // it has no save ahead, so a second attempt starts beside it
+)
+
+const (
+	// LeastGainLeases is the least time that is worth another attempt.
+	LeastGainLeases = 5
+	// mostMoves is how often a job may have been stopped before it is left where it is.
+	mostMoves = 6
+)
+
+// Judge returns the remedy for v.
+func (s *Steward) Judge(v *state.Run) Remedy {
+	j := v.Job
+	moves := v.Movable && !j.Divisible() && j.Preempted < mostMoves
+	races := (!j.Saves && v.Step == j.Next || j.Task.Saving.ByStep && v.Step+1 == j.End) && !j.Merge() && s.Now >= v.RaceAfter
+	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() || s.Now-v.Started < s.Config.Lease {
+		return None
+	}
+	p := s.Prospect(v)
+	switch {
+	case p.Left < s.Weights.Straggler*s.Remaining():
+	case moves:
+		if j.Preempted > 0 { // it may simply be long
+			p.Left -= p.Overdue
+		}
+		p.Left, p.Waits = p.Left-p.Waits, 0
+		if s.Slow(v.Pilot) && s.pays(p, p.Work) && s.HasBetter(j, v.Pilot.Shape.Region) && j.Streamed == nil || s.hostFor(v, j, p, p.Work, true) != nil {
+			return Move
+		}
+	case s.hostFor(v, j, p, p.Again, false) != nil:
+		return Race
+	}
+	return None
+}
+
+// Host returns the idle pilot on which j would beat v, which runs the same steps, if there is one.
+func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
+	p := s.Prospect(v)
+	return s.hostFor(v, j, p, p.Again, false)
+}
+
+// pays reports whether an attempt that takes so long is worth making.
+func (s *Steward) pays(p state.Prospect, takes float64) bool {
+	return p.Left > s.Weights.Sooner*takes+LeastGainLeases*s.Config.Lease
+}
+
+// hostFor looks for a machine that would do so much work in time to pay, in v's region and in those that hold the inputs that v has left.
+func (s *Steward) hostFor(v *state.Run, j *state.Job, p state.Prospect, work float64, near bool) (best *state.Pilot) {
+	const fastest = 1.5
+	if !s.pays(p, work/fastest) || j.Task.Owner.Capped {
+		return nil
+	}
+	soonest, home := state.Never, v.Pilot.Shape.Region
+	for _, r := range s.Regions {
+		if r.Cores == r.Busy || r != home && (near || r.Tight()) {
+			continue
+		}
+		ready := holdsRest(r, j, v.Step)
+		if !ready && (near || r != home) {
+			continue
+		}
+		pl := s.fastestIdle(j, r, v.Pilot)
+		if pl == nil {
+			continue
+		}
+		takes := work / s.Speeds.Speed(pl)
+		if r == home && (!ready || pl.Machine.Site == v.Pilot.Machine.Site) { // it would wait behind the same link
+			takes += p.Waits
+		} else if r == home { // or perhaps for the same caches
+			takes += p.Waits / 2
+		}
+		if takes < soonest && s.pays(p, takes) {
+			best, soonest = pl, takes
+		}
+	}
+	return best
+}
+
+func holdsRest(r *state.Region, j *state.Job, step uint32) bool {
+	return !slices.ContainsFunc(j.Inputs, func(in state.Input) bool {
+		return (j.All <= 1 || in.End > step) && !in.File.HeldIn(r, j.Columns)
+	})
+}
+
+// sampled bounds the pilots of one offer that a search looks at.
+const sampled = 16
+
+// fastestIdle returns about the fastest of r's waiting pilots that could start j now, on another host than apart's.
+func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot) (best *state.Pilot) {
+	var most float64
+	for _, o := range r.Offers {
+		if len(o.Pilots) == 0 || !j.Need.Slot().Within(o.Pilots[0].Free.Resources) || !j.Class.Fits(o.Pilots[0].Shape) {
+			continue
+		}
+		stride := max(len(o.Pilots)/sampled, 1)
+		for i := int(j.Serial % uint64(stride)); i < len(o.Pilots); i += stride {
+			p := o.Pilots[i]
+			p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
+			speed := s.Speeds.Speed(p)
+			if speed > most && p.Machine.Host != apart.Machine.Host && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) {
+				best, most = p, speed
+			}
+		}
+	}
+	return best
+}
+
+// Faster returns the pilot that should start j, which p was about to. That is another of p's region if j would end the night, and one that is idle is faster.
+func (s *Steward) Faster(j *state.Job, p *state.Pilot) *state.Pilot {
+	const margin = 1.05
+	speed := s.Speeds.Speed(p)
+	if !s.Planned() || j.Reserved != nil || j.Divisible() || float64(j.Length)/speed < s.Weights.Straggler*s.Remaining() {
+		return p
+	}
+	if other := s.fastestIdle(j, p.Shape.Region, p); other != nil && s.Speeds.Speed(other) > margin*speed {
+		return other
+	}
+	return p
+}
+
+// Wanted reports whether a waiting job could start on the pilot of v, a racer, if it had no racers.
+func (s *Steward) Wanted(v *state.Run) bool {
+	p := v.Pilot
+	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: func(j *state.Job) bool { return s.matcher.Takes(p, j) }}
+	q.Free.Time, q.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
+	for _, other := range p.Runs {
+		if other.Racing() {
+			q.Free.Resources = q.Free.Plus(1, other.Job.Need.Resources)
+		}
+	}
+	for t := range state.Tiers {
+		if b := &p.Shape.Region.Boards[t]; b.Root != nil && b.First(q) != nil {
+			return true
+		}
+	}
+	return p.Reserved != nil
+}

@@ -1,0 +1,174 @@
+package state
+
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule/forecast"
+)
+
+// Nobody says how fast a machine is. It is learned from how long its jobs take beside the others of their tasks.
+
+// A Record sums the logarithms of expected over measured run times, each weighed by its precision. It forgets.
+type Record struct{ sum, weight float64 }
+
+// add takes a sample, and keeps about so many.
+func (r *Record) add(x, weight, samples float64) {
+	r.sum, r.weight = r.sum*(1-1/samples)+x*weight, r.weight*(1-1/samples)+weight
+}
+
+// about returns the mean, given that it was expected within a deviation of prior.
+func (r *Record) about(prior float64) float64 {
+	const deviation = 0.15
+	return (r.sum + prior/(deviation*deviation)) / (r.weight + 1/(deviation*deviation))
+}
+
+// Speeds is what has been learned of the grid's machines.
+type Speeds struct {
+	all   Record
+	sites map[string]*Record
+	// hosts has two pages of the machines whose pilots have left, the newer first.
+	hosts [2]map[string]Record
+}
+
+// hostsPerPage bounds the machines that are remembered.
+const hostsPerPage = 1 << 16
+
+// A Pace is what a pilot's jobs, and those of its site, have shown.
+type Pace struct {
+	own  Record
+	site *Record
+}
+
+// Join gives a new pilot what is known of its machine.
+func (s *Speeds) Join(p *Pilot) {
+	m := &p.Machine
+	if s.sites == nil {
+		s.sites = map[string]*Record{}
+	}
+	if s.sites[m.Site] == nil {
+		s.sites[m.Site] = &Record{}
+	}
+	own, known := s.hosts[0][m.Host]
+	if !known {
+		own = s.hosts[1][m.Host]
+	}
+	p.Pace = Pace{own, s.sites[m.Site]}
+}
+
+// Leave remembers a pilot's machine.
+func (s *Speeds) Leave(p *Pilot) {
+	if p.Pace.own.weight == 0 {
+		return
+	}
+	if s.hosts[0] == nil || len(s.hosts[0]) >= hostsPerPage {
+		s.hosts = [2]map[string]Record{{}, s.hosts[0]}
+	}
+	s.hosts[0][p.Machine.Host] = p.Pace.own
+}
+
+// Speed is how fast p is, against the grid's average.
+func (s *Speeds) Speed(p *Pilot) float64 {
+	if p.Pace.site == nil {
+		return 1
+	}
+	all := s.all.about(0)
+	return math.Exp(p.Pace.own.about(p.Pace.site.about(all)) - all)
+}
+
+// LearnSpeed takes how long a finished run computed. Call it before the forecast learns from the same.
+func (s *Grid) LearnSpeed(v *Run, computed float64) {
+	j, p := v.Job, v.Pilot
+	times := &j.Task.RunTimes
+	expected := s.Forecast.Length(times, j.Features) * float64(j.Share)
+	if times.Finished < 2 || j.Done > 0 || expected < s.Config.Lease || p.Pace.site == nil { // a short run is mostly its start
+		return
+	}
+	x, weight := min(max(math.Log(expected/computed), -2), 1), 1/(s.Forecast.Variance(times)+0.01)
+	s.Speeds.all.add(x, weight, 4096)
+	p.Pace.site.add(x, weight, 512)
+	p.Pace.own.add(x, weight, 32)
+}
+
+// Progress is what a run's pilot has said of it.
+type Progress struct {
+	Stalled  float64 // for how long it has not computed
+	Stalling float64 // the part of its recent time for which it has not
+	heard    float64 // its age at the last word
+	stepAt   float64 // how long it had computed when it was first seen in its present step
+}
+
+// Hear takes word of how long v has computed, and which step it is in.
+func (s *Grid) Hear(v *Run, computed float64, step uint32) {
+	age := s.Now - v.Started
+	if step > v.Step {
+		v.Step, v.stepAt = step, min(computed, age)
+	}
+	if dt := age - v.heard; dt > 0 {
+		stalled := max(age-computed, 0)
+		v.Stalling += (min(max((stalled-v.Stalled)/dt, 0), 1) - v.Stalling) * min(4*dt/age, 1)
+		v.Stalled, v.heard = stalled, age
+	}
+}
+
+// A Prospect is what lies ahead of a run.
+type Prospect struct {
+	Left    float64 // until it ends where it is
+	Waits   float64 // of that, for its inputs
+	Overdue float64 // of that, only because it has already taken longer than anything explains
+	Work    float64 // what an average machine would need from where it has got to
+	Again   float64 // and from the start of its attempt or of its step
+}
+
+// Prospect works out v's. A wait or an overrun is expected to last as long again.
+func (s *Grid) Prospect(v *Run) Prospect {
+	j, speed, computed := v.Job, s.Speeds.Speed(v.Pilot), max(s.Now-v.Started-v.Stalled, 0)
+	times := &j.Task.RunTimes
+	length, done := s.Forecast.Length(times, j.Features)*float64(j.Share), j.Done+computed*speed
+	if v.Step > j.Next {
+		length, done = length*j.Part(min(v.Step, j.End-1), j.End), max(computed-v.stepAt, 0)*speed
+	}
+	p := Prospect{Work: forecast.Left(length, done), Again: length}
+	p.Waits = min(p.Work/speed*v.Stalling/max(1-v.Stalling, 1e-3), v.Stalled)
+	if times.Finished >= peers {
+		p.Overdue = max(done-length*math.Exp(3*math.Sqrt(s.Forecast.Variance(times))), 0)
+	}
+	p.Left = p.Work/speed + p.Waits + p.Overdue
+	return p
+}
+
+// peers is how many of a task's jobs must have finished for another to count as overdue.
+const peers = 4
+
+// Slow reports whether p is so far below the average that it should not have the jobs which end the night.
+func (s *Grid) Slow(p *Pilot) bool { return s.Speeds.Speed(p) < s.Weights.Slow }
+
+// TooSlow reports whether j, which cannot be cut, would end the night if it ran on p, and can expect a better machine of p's region sooner.
+func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
+	length := float64(j.Length)
+	if j.Divisible() || length < s.Remaining()/8 || !s.Planned() || !s.Slow(p) {
+		return false
+	}
+	takes := length / s.Speeds.Speed(p)
+	if takes < s.Weights.Critical*s.Remaining() {
+		return false
+	}
+	if j.Choosy == 0 {
+		j.Choosy = s.Now
+	}
+	return s.Now-j.Choosy < takes-length && s.HasBetter(j, p.Shape.Region)
+}
+
+// HasBetter reports whether r has a machine for j, busy or not, that is not slow.
+func (s *Grid) HasBetter(j *Job, r *Region) bool {
+	for _, sh := range j.Class.Shapes {
+		if sh.Region != r || s.Life(sh) < j.Need.Life {
+			continue
+		}
+		for p := range sh.members {
+			if !s.Slow(p) && j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) && j.novelty(p.Machine.Place) == otherHost {
+				return true
+			}
+		}
+	}
+	return false
+}
