@@ -1271,7 +1271,13 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x03cut\x18\x03 \x03(\tR\x03cut\"9\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\alasting\x18\x02 \x01(\bR\alastingB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\alasting\x18\x02 \x01(\bR\alasting2\xce\x02\n" +
+	"\aOutputs\x129\n" +
+	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x12-\n" +
+	"\x04Keep\x12\x14.tess.v1.KeepRequest\x1a\x0f.tess.v1.Expiry\x126\n" +
+	"\x05Quota\x12\x15.tess.v1.QuotaRequest\x1a\x16.tess.v1.QuotaResponse\x12W\n" +
+	"\x10ListDestinations\x12 .tess.v1.ListDestinationsRequest\x1a!.tess.v1.ListDestinationsResponse\x12H\n" +
+	"\vWhereabouts\x12\x1b.tess.v1.WhereaboutsRequest\x1a\x1c.tess.v1.WhereaboutsResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_delivery_proto_rawDescOnce sync.Once
@@ -1320,8 +1326,18 @@ var file_api_delivery_proto_depIdxs = []int32{
 	17, // 7: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
 	18, // 8: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
 	20, // 9: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
+	4,  // 10: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	5,  // 11: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	6,  // 12: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	9,  // 13: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	12, // 14: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	2,  // 15: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
+	3,  // 16: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	7,  // 17: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	10, // 18: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	13, // 19: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	15, // [15:20] is the sub-list for method output_type
+	10, // [10:15] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1341,7 +1357,7 @@ func file_api_delivery_proto_init() {
 			NumEnums:      0,
 			NumMessages:   19,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_delivery_proto_goTypes,
 		DependencyIndexes: file_api_delivery_proto_depIdxs,

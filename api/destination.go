@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The states of a delivery.
@@ -116,4 +117,40 @@ func (s *TaskStatus) Delivery(to string) *DeliveryStatus {
 		}
 	}
 	return nil
+}
+
+// Undelivered reports whether a delivery of the task has yet to be done.
+func (s *TaskStatus) Undelivered() bool {
+	return slices.ContainsFunc(s.GetDeliveries(), func(d *DeliveryStatus) bool { return d.GetState() != DeliveryDone })
+}
+
+// LongestKeep bounds the time to an expiry.
+const LongestKeep = 36500 * 24 * time.Hour
+
+// Describe says in a sentence, with no full stop, when a task expires.
+func (e *Expiry) Describe(task uint64) string {
+	span := func(seconds float64) string {
+		if days := seconds / (24 * 3600); days >= 2 {
+			return fmt.Sprintf("%d days", int(days))
+		}
+		return Duration(seconds).Truncate(time.Second).String()
+	}
+	switch {
+	case e.GetKeepS() == 0:
+		return "it is kept until it is removed"
+	case e.GetLeftS() == e.GetKeepS():
+		return fmt.Sprintf("it expires in %s at the earliest, counted from when it has ended and been delivered; `tess keep %d TIME` puts that off", span(e.GetKeepS()), task)
+	}
+	return fmt.Sprintf("it expires in %s, unless a task or dataset needs it; `tess keep %d TIME` puts that off", span(e.GetLeftS()), task)
+}
+
+// DescribeKeeping describes the task's deliveries, and its expiry if it has one.
+func (s *TaskStatus) DescribeKeeping() (lines []string) {
+	for _, d := range s.GetDeliveries() {
+		lines = append(lines, d.Describe(cmp.Or(s.GetRetryOf(), s.GetTask())))
+	}
+	if s.GetExpiry() != nil {
+		lines = append(lines, s.GetExpiry().Describe(s.GetTask()))
+	}
+	return lines
 }

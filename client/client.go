@@ -33,6 +33,7 @@ type Client struct {
 	Datasets api.DatasetsClient
 	Software api.SoftwareClient
 	Accounts api.AccountsClient
+	Outputs  api.OutputsClient
 	Overview api.OverviewClient
 	Admin    api.AdminClient
 
@@ -119,6 +120,7 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	c.Tasks = api.NewTasksClient(web, url, option)
 	c.Datasets = api.NewDatasetsClient(web, url, option)
 	c.Software = api.NewSoftwareClient(web, url, option)
+	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
 	c.Admin = api.NewAdminClient(web, url, connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option))), option)

@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/cmdline"
 )
 
@@ -70,6 +71,9 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	local, err := gather(s.Send, s.Image)
+	if err == nil {
+		err = c.checkKeeping(ctx, s.Spec.GetKeeping())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -141,6 +145,9 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
+	if err == nil {
+		err = c.checkKeeping(ctx, req.GetKeeping())
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -260,6 +267,8 @@ func (c *Client) Lineage(ctx context.Context, task uint64) (*api.Lineage, error)
 // Wait returns when a task has ended or is held, with an error that wraps [ErrIncomplete] unless
 // it is Done. It calls progress, if not nil, twice a second. Whatever the error, it
 // returns the last status that it saw, if any.
+//
+// A task that is Done is waited for until it has been delivered too, or that has stopped with [ErrUndelivered].
 func (c *Client) Wait(ctx context.Context, task uint64, progress func(*api.TaskStatus)) (*api.TaskStatus, error) {
 	poll := 20 * time.Second
 	if progress != nil {
@@ -277,7 +286,9 @@ func (c *Client) Wait(ctx context.Context, task uint64, progress func(*api.TaskS
 		}
 		switch status.GetState() {
 		case Done:
-			return status, nil
+			if !status.Copying() {
+				return status, undelivered(status, status.GetDeliveries()...)
+			}
 		case Held, Failed, Cancelled:
 			return status, incomplete(status)
 		}
@@ -319,14 +330,7 @@ type Job struct {
 }
 
 // Result is the attempt that committed, or nil.
-func (j Job) Result() *api.Attempt {
-	for _, a := range slices.Backward(j.GetAttempts()) {
-		if j.GetState() == Committed && a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-			return a
-		}
-	}
-	return nil
-}
+func (j Job) Result() *api.Attempt { return results.Attempt(j.Job) }
 
 // OutcomeWord says how an attempt ended, as in "out_of_memory", or that it is "running".
 func OutcomeWord(a *api.Attempt) string {

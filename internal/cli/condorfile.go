@@ -37,6 +37,7 @@ func readCondorFile(name string, given *taskOptions) (o *taskOptions, notes []st
 		return nil, nil, fmt.Errorf("%s: %w", name, err)
 	}
 	o = &taskOptions{Name: file.Name, Image: file.Jobs[0].Image, Command: condor.Command(), Output: list{condor.Output}}
+	o.Deliver = file.Jobs[0].Destination
 	for _, name := range slices.Sorted(maps.Keys(plan.Data)) {
 		o.files = append(o.files, client.File{Name: name, Data: []byte(plan.Data[name])})
 	}
@@ -47,10 +48,16 @@ func readCondorFile(name string, given *taskOptions) (o *taskOptions, notes []st
 		if job.Image != o.Image && given.Image == "" {
 			return nil, nil, errors.New("container_image differs between jobs, and a task has one image: use a submit file for each")
 		}
+		if job.Destination != o.Deliver && given.Deliver == "" {
+			return nil, nil, errors.New("output_destination differs between jobs: name one folder, in which each job gets a folder of its number")
+		}
 		o.Jobs = append(o.Jobs, jobOptions{Args: words{plan.Scripts[i]}, needOptions: needOptions{
 			Cores: ownNeed(given.Cores, job.Cores), Memory: ownNeed(given.Memory, job.Memory), Disk: ownNeed(given.Disk, job.Disk),
 			Time: ownNeed(given.Time, job.Time), Arch: ownNeed(given.Arch, job.Arch),
 		}})
+	}
+	if o.Deliver != "" {
+		file.Notes = append(file.Notes, "output_destination: the grid copies the files there as jobs commit, into JOB/"+condor.Output)
 	}
 	return o, append(file.Notes, "tess get TASK DIR puts what HTCondor would bring back in DIR/JOB/"+condor.Output), nil
 }

@@ -30,9 +30,9 @@ func newRemoveCommand() *cobra.Command {
 	})
 	cmd.Long = `Remove ended tasks or jobs with their outputs, for good.
 
-It is refused while an unfinished task reads the outputs, and without --force if a dataset has any of them.
+It is refused while an unfinished task reads the outputs, and without --force if a dataset has any of them, or they have yet to be delivered.
 No task can run over a dataset that has lost a file.`
-	cmd.Flags().BoolVar(&force, "force", false, "remove even outputs that a dataset is made of")
+	cmd.Flags().BoolVar(&force, "force", false, "remove even outputs that a dataset is made of, or that have yet to be delivered")
 	return cmd
 }
 

@@ -7,12 +7,13 @@ import (
 
 // gridFile is grid.yaml.
 type gridFile struct {
-	Version  int            `yaml:"version,omitempty"`
-	Regions  []regionEntry  `yaml:"regions"`
-	Origins  []originEntry  `yaml:"origins,omitempty"`
-	Groups   []groupEntry   `yaml:"groups,omitempty"`
-	Settings settingsEntry  `yaml:"settings"`
-	Login    *providerEntry `yaml:"login,omitempty"`
+	Version      int                `yaml:"version,omitempty"`
+	Regions      []regionEntry      `yaml:"regions"`
+	Origins      []originEntry      `yaml:"origins,omitempty"`
+	Groups       []groupEntry       `yaml:"groups,omitempty"`
+	Destinations []destinationEntry `yaml:"destinations,omitempty"`
+	Settings     settingsEntry      `yaml:"settings"`
+	Login        *providerEntry     `yaml:"login,omitempty"`
 }
 
 const gridFileVersion = 1
@@ -29,8 +30,22 @@ type originEntry struct {
 }
 
 type groupEntry struct {
-	Name   string  `yaml:"name"`
-	Weight float64 `yaml:"weight"`
+	Name   string     `yaml:"name"`
+	Weight float64    `yaml:"weight"`
+	Quota  units.Size `yaml:"quota,omitempty"`
+}
+
+type destinationEntry struct {
+	Name        string   `yaml:"name"`
+	URL         string   `yaml:"url"`
+	Credentials string   `yaml:"credentials,omitempty"`
+	CA          string   `yaml:"ca,omitempty"`
+	Users       string   `yaml:"users,omitempty"`
+	Groups      string   `yaml:"groups,omitempty"`
+	Durable     bool     `yaml:"durable,omitempty"`
+	Stores      []string `yaml:"stores,flow,omitempty"`
+	Region      string   `yaml:"region,omitempty"`
+	Transfers   uint32   `yaml:"transfers,omitempty"`
 }
 
 type settingsEntry struct {
@@ -45,6 +60,7 @@ type settingsEntry struct {
 	MaxOutput         units.Size     `yaml:"max_output,omitempty"`
 	MaxLog            units.Size     `yaml:"max_log,omitempty"`
 	Copies            uint32         `yaml:"copies,omitempty"`
+	KeepOutputs       units.Duration `yaml:"keep_outputs,omitempty"`
 }
 
 type providerEntry struct {
@@ -62,6 +78,7 @@ func (f *gridFile) layout() *api.Layout {
 	l := &api.Layout{Settings: &api.Settings{
 		LeaseS: s.Lease.Std().Seconds(), Policy: s.Policy, HalfLifeS: s.HalfLife.Std().Seconds(), MaxWaitS: s.MaxWait.Std().Seconds(),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
+		KeepOutputsS:     s.KeepOutputs.Std().Seconds(),
 		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog), Copies: s.Copies,
 	}}
 	for _, r := range f.Regions {
@@ -74,7 +91,13 @@ func (f *gridFile) layout() *api.Layout {
 		l.Origins = append(l.Origins, &api.OriginLimit{Name: o.Name, EgressBytesPerS: float64(o.Egress)})
 	}
 	for _, g := range f.Groups {
-		l.Groups = append(l.Groups, &api.Group{Name: g.Name, Weight: g.Weight})
+		l.Groups = append(l.Groups, &api.Group{Name: g.Name, Weight: g.Weight, QuotaBytes: int64(g.Quota)})
+	}
+	for _, d := range f.Destinations {
+		l.Destinations = append(l.Destinations, &api.Destination{
+			Name: d.Name, Url: d.URL, Credentials: d.Credentials, Ca: d.CA, Users: d.Users, Groups: d.Groups,
+			Durable: d.Durable, Stores: d.Stores, Region: d.Region, Transfers: d.Transfers,
+		})
 	}
 	if p := f.Login; p != nil {
 		l.Login = &api.Provider{
@@ -91,6 +114,7 @@ func newGridFile(l *api.Layout) *gridFile {
 	f := &gridFile{Version: gridFileVersion, Settings: settingsEntry{
 		Lease: duration(s.LeaseS), Policy: s.Policy, HalfLife: duration(s.HalfLifeS), MaxWait: duration(s.MaxWaitS),
 		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
+		KeepOutputs: duration(s.KeepOutputsS),
 		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes), Copies: s.Copies,
 	}}
 	for _, r := range l.Regions {
@@ -106,7 +130,10 @@ func newGridFile(l *api.Layout) *gridFile {
 		f.Origins = append(f.Origins, originEntry{o.Name, units.Rate(o.EgressBytesPerS)})
 	}
 	for _, g := range l.Groups {
-		f.Groups = append(f.Groups, groupEntry{g.Name, g.Weight})
+		f.Groups = append(f.Groups, groupEntry{g.Name, g.Weight, units.Size(g.QuotaBytes)})
+	}
+	for _, d := range l.Destinations {
+		f.Destinations = append(f.Destinations, destinationEntry{d.Name, d.Url, d.Credentials, d.Ca, d.Users, d.Groups, d.Durable, d.Stores, d.Region, d.Transfers})
 	}
 	if p := l.Login; p != nil {
 		f.Login = &providerEntry{p.Issuer, p.ClientId, p.ClientSecret, p.UserClaim, p.GroupsClaim, p.AllowGroups, p.Scopes}

@@ -143,6 +143,7 @@ func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, er
 	if err != nil {
 		return blameUsage(err)
 	}
+	noteKeeping(cmd, task)
 	for _, warning := range task.GetWarnings() {
 		note(cmd, "warning: %s", warning)
 	}
@@ -248,7 +249,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 		}
 		req.Task, req.Command, req.Key, req.Name, req.Text = t.task, command, o.Key, o.Name, s.Spec.GetText()
 		req.Needs, req.Software, req.Env = s.Spec.GetNeeds(), o.Software, s.Spec.GetProgram().GetEnv()
-		req.DropsRequired = o.dropsRequired()
+		req.DropsRequired, req.Keeping = o.dropsRequired(), s.Spec.GetKeeping()
 		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
 		task, err := withNotes(cmd, c).Merge(cmd.Context(), req, send, s.Image)
 		return announce(cmd, c, task, err, *wait)

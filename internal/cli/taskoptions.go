@@ -35,6 +35,7 @@ type needOptions struct {
 type taskOptions struct {
 	needOptions  `yaml:",inline"`
 	chainOptions `yaml:",inline"`
+	keepOptions  `yaml:",inline"`
 
 	Name         string         `yaml:"name"`
 	Key          string         `yaml:"key"`
@@ -111,6 +112,7 @@ func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 	f.Var((*list)(&o.Env), "env", "set `K=V` for the program; may repeat")
 	f.Var(&o.Text, "text", "leave this `NAME` in braces as it is, though it looks like a placeholder; may repeat")
 	o.needOptions.addFlags(f, true)
+	o.keepOptions.addFlags(f)
 	f.StringVar(&o.Name, "name", "", "a `LABEL` for listings")
 	f.StringVar(&o.Key, "key", "", "the same `KEY` and task return the first id instead of running twice (default: made up)")
 }
@@ -191,7 +193,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	env, envErr := o.Env.byName("env")
 	spec := &api.TaskSpec{
 		Name: o.Name, Software: o.Software, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
-		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private, Priority: o.Priority,
+		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private, Priority: o.Priority, Keeping: o.keeping(),
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
@@ -230,7 +232,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
-	for _, text := range slices.Concat(o.Command, o.Merge, words(o.Env), words(o.Output), words{o.Name}) {
+	for _, text := range slices.Concat(o.Command, o.Merge, words(o.Env), words(o.Output), words{o.Name, o.Deliver}) {
 		if !utf8.ValidString(text) {
 			err = fmt.Errorf("%q is not UTF-8 text", text)
 		}

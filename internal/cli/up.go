@@ -26,6 +26,7 @@ func bindShape(f *pflag.FlagSet, s *localgrid.Shape) {
 	f.IntVar(&s.Pilots, "pilots", s.Pilots, "pilots in each region")
 	f.IntVar(&s.Slots, "slots", s.Slots, "cores that each pilot offers")
 	f.StringArrayVar(&s.Mounts, "mount", s.Mounts, "a `path` that jobs see, read-only; may repeat")
+	f.StringArrayVar(&s.Destinations, "destination", s.Destinations, "let outputs be delivered to a folder, as `NAME=FOLDER`; may repeat")
 	f.BoolVar(&s.Factory, "factory", s.Factory, fmt.Sprintf("run a factory in each region, which starts up to %d more pilots while there is work", localgrid.FactoryPilots))
 	f.BoolVar(&s.AnyUser, "any-user", s.AnyUser, "run every user's jobs even if this machine cannot isolate them; any job can then read the admin's credential")
 	f.Var(&s.Lease, "lease", "how long a pilot may be silent before its jobs go to others")
@@ -41,7 +42,7 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	bindShape(saved, &s)
 	given.Visit(func(flag *pflag.Flag) {
 		if list, ok := flag.Value.(pflag.SliceValue); ok {
-			s.Mounts = list.GetSlice()
+			err = errors.Join(err, saved.Lookup(flag.Name).Value.(pflag.SliceValue).Replace(list.GetSlice()))
 		} else if saved.Lookup(flag.Name) != nil {
 			err = errors.Join(err, saved.Set(flag.Name, flag.Value.String()))
 		}

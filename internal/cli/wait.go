@@ -24,7 +24,9 @@ func newWaitCommand() *cobra.Command {
 		Long: `Wait until a task has ended, following its retries.
 
 Exits 0 only if every job committed, or --skip-failed covers those that did not; 1 if any other failed or was
-cancelled, or the task is held; and 75 at the timeout. It says what the result leaves out.`,
+cancelled, or the task is held; and 75 at the timeout. It says what the result leaves out.
+
+If the task is being delivered or exported, it exits 0 only once all is there and checked, and 1 if that has stopped.`,
 	}
 	var timeout units.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up after this `TIME`, such as 90m (default: never)")
@@ -42,13 +44,16 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 	}
 	bar := newProgress(cmd.ErrOrStderr())
 	status, err := c.Wait(ctx, task, func(s *api.TaskStatus) {
-		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), cmp.Or(s.GetReason(), client.Summary(s)))
+		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), cmp.Or(s.GetReason(), deliveryProgress(s), client.Summary(s)))
 	})
 	bar.clear()
 	deadline, limited := ctx.Deadline()
 	switch {
 	case err == nil:
 		note(cmd, "Task %d is done: %s.", task, client.Summary(status))
+		for _, d := range status.GetDeliveries() {
+			note(cmd, "  %s.", d.Describe(task))
+		}
 		if status.GetRetryOf() == 0 {
 			lineage, _ := c.Lineage(ctx, task) // the task is done, whatever has become of the grid
 			noteLeftOut(cmd, lineage)
@@ -66,6 +71,9 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 		seen := "the grid has not answered"
 		if status != nil {
 			seen = fmt.Sprintf("task %d is %s, with %s", task, status.GetState(), client.Summary(status))
+			if delivery := deliveryProgress(status); delivery != "" {
+				seen += "; " + delivery
+			}
 		}
 		err = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("timed out after %s: %s", timeout, seen))
 	}

@@ -48,6 +48,8 @@ type Shape struct {
 	Mounts    []string       `json:"mounts"`
 	Lease     units.Duration `json:"lease"`
 	Factory   bool           `json:"factory"`
+	// Destinations are each NAME=FOLDER.
+	Destinations []string `json:"destinations,omitempty"`
 	// AnyUser runs every user's jobs even if they cannot be isolated.
 	AnyUser bool `json:"any_user"`
 	// OnlyUser, if set, is the one user whose jobs run. It is not remembered, since it depends on the machine.
@@ -81,7 +83,7 @@ func LoadShape(dir string) (Shape, error) {
 // Spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
 // Each store is at a site of its own.
 func (s Shape) Spec(dir string) Spec {
-	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}}}
+	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}, Destinations: s.destinations()}}
 	add := func(count int, format string, n Node) {
 		for i := range count {
 			n.Name = fmt.Sprintf(format, i)
@@ -147,7 +149,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err != nil {
 		return nil, err
 	}
-	if err := shape.resolve(dir); err != nil {
+	if err := cmp.Or(shape.resolve(dir), shape.resolveDestinations()); err != nil {
 		return nil, err
 	}
 	spec := shape.Spec(dir)
@@ -248,6 +250,7 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 			d.Layout.Regions, d.Layout.Sites = append(d.Layout.Regions, region), append(d.Layout.Sites, g.spec.Layout.Sites[i])
 		}
 	}
+	after.amendDestinations(d.Layout, before)
 	if before.Lease != after.Lease {
 		d.Layout.Settings.LeaseS = after.Lease.Std().Seconds()
 	}

@@ -11,7 +11,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/retry"
-	"example.org/tess/internal/syntax/units"
 )
 
 // A Verdict is the outcome of one operation of a Batch.
@@ -73,9 +72,8 @@ func (s *step) bind(run *Run, b *Batch) Verdict {
 	if id.GetAttempt() < nextAttempt(t.progress, h.counts(id.GetPiece())) {
 		return Outdated
 	}
-	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota && len(h.GetPieces()) == 0 && !run.Racer() {
-		s.holdAll(t, fmt.Sprintf("%s stores %s of outputs and the quota is %s: free some with `tess rm`, then run `tess release %d`",
-			t.User, units.Size(stored).Human(), units.Size(quota).Human(), cmp.Or(t.progress.GetRetryOf(), t.ID)))
+	if reason := (books{s}).overQuota(t, b.GetOutputQuotaBytes()); reason != "" && len(h.GetPieces()) == 0 && !run.Racer() {
+		s.holdAll(t, reason)
 		return Stale
 	}
 	run.Attempt.StartedMs = s.now
@@ -281,8 +279,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is tombstoned with that
 	case stored != nil:
 		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize(), ListBytes: stored.GetListBytes(), Regions: stored.GetRegions()}
-		t.progress.StoredBytes += charged(stored)
-		s.charge(t.owner, charged(stored))
+		books{s}.add(t, charged(stored))
 	case !old.GetRetained():
 		s.tombstone(api.AttemptObject(a.GetId()))
 	}

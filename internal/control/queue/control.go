@@ -225,7 +225,9 @@ func (s *step) checkUnread(what string, readers ...map[uint64]bool) error {
 func (s *step) removeTask(id uint64) {
 	info := &Info{}
 	s.Get(infoKey(id), info)
-	s.charge(s.user(info.GetUser()), -s.progressOf(id).GetStoredBytes())
+	books{s}.refund(id, info.GetUser(), s.progressOf(id).GetStoredBytes())
+	delivering{s}.forget(id)
+	expiring{s}.forget(id)
 	s.tombstone(api.TaskObjects(id))
 	for _, upload := range info.uploads() {
 		s.unclaim(upload)
@@ -247,10 +249,10 @@ func (s *step) removeJob(id uint64, job uint32) bool {
 	for _, run := range h.GetRuns() {
 		size += charged(run.GetAttempt().GetStored())
 	}
-	s.change(id, func(p *Progress) {
-		p.StoredBytes -= size
-		s.charge(s.user(p.GetUser()), -size)
-	})
+	if h.GetDropped() {
+		size -= charged(h.output())
+	}
+	books{s}.free(id, size)
 	h.Removed = true
 	s.Put(jobsKey(id).U32(job), h)
 	s.tombstone(jobObjects(id, job))

@@ -12,7 +12,7 @@ import (
 )
 
 // EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
-// the name is known, the archives of visits and usage, and the committed outputs that have not been removed.
+// the name is known, the archives of visits and usage, and the committed outputs that have not been removed or left to a destination.
 func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 	claimed, err := claimedUploads(r)
 	if err != nil {
@@ -40,7 +40,7 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 	return List(r, "", 0, func(task uint64, _ *Progress) (bool, error) {
 		return true, record.Each(r, jobsKey(task), jobsKey(task).End(), func(_ record.Key, h *History) (bool, error) {
 			for _, run := range h.GetRuns() {
-				if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && a.GetStored() != nil && !h.GetRemoved() {
+				if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && a.GetStored() != nil && !h.GetRemoved() && !h.GetDropped() {
 					return true, fn(a.GetStored())
 				}
 			}

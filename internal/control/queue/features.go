@@ -23,11 +23,18 @@ func (q *Queue) Needed() uint32 {
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
-	return c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds() ||
+	return c.keepsOutputs() || c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds() ||
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
 		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool {
 			return op.GetCause() != 0 || op.GetBind().Racer() || len(op.GetReport().GetStored().GetRegions()) > 0
 		})
+}
+
+// keepsOutputs reports whether c is about delivery, expiry or groups' quotas.
+func (c *Command) keepsOutputs() bool {
+	info := c.GetSubmit().GetInfo()
+	return info.GetDelivery() != nil || info.GetKeepMs() != 0 ||
+		c.GetExport() != nil || c.GetDelivered() != nil || c.GetProlong() != nil || c.GetExpire() != nil || c.GetGroupQuotas() != nil
 }
 
 // format is that of c and of the records once it has been applied. Holding c back is not enough: a snapshot or a backup

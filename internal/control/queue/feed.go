@@ -66,6 +66,7 @@ type News struct {
 	Settled    []uint64 // tasks that have ended, or will not without a release, and those that they retry
 	Trees      []uint64 // tasks whose blocked jobs may now be able to run
 	Starts     []uint64 // tasks that await others, and may now be able to start
+	Deliveries []uint64 // tasks whose deliveries have changed, or may have more to do
 	Tombstoned bool     // there are new tombstones
 }
 
@@ -164,7 +165,7 @@ func (q *Queue) Committed() {
 			f.fn(pending)
 		}
 	}
-	if q.feed.listener != nil && (news.Tombstoned || len(news.Settled)+len(news.Trees)+len(news.Starts) > 0) {
+	if q.feed.listener != nil && (news.Tombstoned || len(news.Settled)+len(news.Trees)+len(news.Starts)+len(news.Deliveries) > 0) {
 		q.feed.listener(news)
 	}
 }

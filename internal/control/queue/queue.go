@@ -39,6 +39,8 @@ type Queue struct {
 	awaiting uint64           // of those, the ones that wait for other tasks
 	feed     feed
 
+	groupQuotas *GroupQuotas // nil until what groups store is counted
+
 	outputReaders index[uint64] // by the tasks whose outputs they read
 	uploadReaders index[string] // by the uploads that they read, as datasets or software
 }
@@ -131,6 +133,16 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.trimTombstones(kind.TrimTombstones)
 	case *Command_DropCopies:
 		s.counters.DroppedCopies += uint64(len(kind.DropCopies.GetObjects()))
+	case *Command_Export:
+		result.Err = delivering{s}.export(kind.Export)
+	case *Command_Delivered:
+		delivering{s}.advance(kind.Delivered)
+	case *Command_Prolong:
+		result.Err = expiring{s}.prolong(kind.Prolong)
+	case *Command_Expire:
+		expiring{s}.expire(kind.Expire)
+	case *Command_GroupQuotas:
+		books{s}.setQuotas(kind.GroupQuotas)
 	case *Command_Refusal:
 		s.keepRefusal(kind.Refusal)
 	case *Command_Sweep:
@@ -170,6 +182,10 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	}
 	if v := q.counters.GetVersion(); v < version || v > formatPast06 {
 		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast06)
+	}
+	var err error
+	if q.groupQuotas, err = ReadGroupQuotas(r); err != nil {
+		return err
 	}
 	for _, by := range []By{BySite, ByUser, ByGroup} {
 		err := record.Each(r, accountKeys(by), accountKeys(by).End(), func(_ record.Key, a *Account) (bool, error) {

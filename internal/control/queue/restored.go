@@ -69,6 +69,7 @@ func (s *step) restored(c *Restored) {
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
+	expiring{s}.restored()
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
 		if c.GetThorough() {
 			s.forgetUnused(id)

@@ -45,7 +45,10 @@ func Status(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, err
 func (all *Statuses) Of(task uint64, first *Progress) (*api.TaskStatus, error) {
 	all.left = all.reach
 	s, err := all.sum(task, first)
-	return s.TaskStatus, err
+	if err != nil {
+		return s.TaskStatus, err
+	}
+	return s.TaskStatus, cmp.Or(all.addDeliveries(s.TaskStatus, first), all.addExpiry(s.TaskStatus, first))
 }
 
 func (all *Statuses) sum(task uint64, first *Progress) (standing, error) {

@@ -35,7 +35,7 @@ func (s *step) submit(c *Submit) Result {
 		if earlier := s.earlier(info); earlier.Err != nil || earlier.Repeat {
 			return earlier
 		}
-		if err := cmp.Or(s.checkNamed(info), s.checkRoom(info, c.GetMaxQueued(), c.GetMaxQueuedPerUser())); err != nil {
+		if err := cmp.Or(s.checkNamed(info), delivering{s}.checkNew(info), s.checkRoom(info, c.GetMaxQueued(), c.GetMaxQueuedPerUser())); err != nil {
 			return Result{Err: err}
 		}
 	}
@@ -214,12 +214,14 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 		Waiting: info.GetTotal(), SinceMs: s.now, SinceAge: s.age, TimerAge: s.age, Trusted: spec.GetNoHold(),
 		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(), SubmittedMs: s.now,
 		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(), Priority: info.GetPriority(),
+		KeepMs: info.GetKeepMs(),
 	})
 	if !spec.GetPrivate() {
 		t.progress.Readers = without(info.GetGroups(), info.GetHiddenFrom())
 	}
 	s.arrange(t, seal)
 	s.takeOver(t, seal, overtaken)
+	delivering{s}.sealed(t, info)
 	s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
 }
 

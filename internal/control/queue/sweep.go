@@ -43,6 +43,9 @@ func (s *step) sweep(c *Sweep) (more bool) {
 		s.timeHolds(c, inOrder(s.awaitingTasks()), statusesWithin(s.Batch, math.MaxInt))
 	}
 	s.counters.Age += c.GetElapsedMs()
+	if c.GetElapsedMs() > 0 {
+		expiring{s}.arm()
+	}
 	return more
 }
 

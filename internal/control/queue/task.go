@@ -202,9 +202,11 @@ func (s *step) save(t *task) {
 		s.Delete(openKeys().U64(t.ID))
 		s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
 		s.leave(t)
+		expiring{s}.ended(t)
 		s.feed.add(Change{Kind: TaskEnded, Task: t.Task})
 	}
 	s.Put(progressKey(t.ID), p)
+	s.feed.news.noteProgress(t.ID, p)
 	if p.unended() == 0 || p.Stalled() || len(p.GetAwaits()) > 0 {
 		s.announce(t)
 	}

@@ -48,7 +48,7 @@ func ReadProgress(r pebble.Reader, task uint64) (*Progress, error) {
 	p := &Progress{}
 	found, err := record.Get(r, progressKey(task), p)
 	if err == nil && !found {
-		return nil, notFound(task)
+		return nil, absence(r, task)
 	}
 	return p, err
 }

@@ -62,7 +62,7 @@ func (s *State) setLayout(given *api.Layout) error {
 	d := s.Directory
 	d.Layout = layout
 	if err := errors.Join(checkNames("region", layout.Regions, checkName), checkNames("site", layout.Sites, checkName),
-		checkNames("origin", layout.Origins, checkName), checkNames("group", layout.Groups, checkGroup)); err != nil {
+		checkNames("origin", layout.Origins, checkName), checkNames("group", layout.Groups, checkGroup), checkNames("destination", layout.Destinations, checkName)); err != nil {
 		return err
 	}
 	if len(layout.Regions) > MaxRegions {
@@ -83,9 +83,20 @@ func (s *State) setLayout(given *api.Layout) error {
 		}
 	}
 	for _, group := range layout.Groups {
+		if group.QuotaBytes > 0 {
+			group.Weight = cmp.Or(group.Weight, 1)
+		}
 		if !(group.Weight > 0) {
 			return fmt.Errorf("group %s needs a weight above 0", group.Name)
 		}
+	}
+	for _, to := range layout.Destinations {
+		if err := d.CheckDestination(to); err != nil {
+			return err
+		}
+	}
+	if keep := layout.Settings.KeepOutputsS; keep != 0 && !(keep >= 1 && keep <= api.LongestKeep.Seconds()) {
+		return fmt.Errorf("keep_outputs must lie between 1s and %s", units.Duration(api.LongestKeep))
 	}
 	for _, n := range d.Nodes {
 		if n.Region != "" && d.Region(n.Region) == nil {
@@ -119,6 +130,7 @@ func describeChanges(before, after *api.Layout) []string {
 	return slices.Concat(
 		listChanges("region", before.Regions, after.Regions), listChanges("site", before.Sites, after.Sites),
 		listChanges("origin", before.Origins, after.Origins), listChanges("group", before.Groups, after.Groups),
+		listChanges("destination", before.Destinations, after.Destinations),
 		fieldChanges("settings", before.Settings, after.Settings), fieldChanges("login", before.Login, after.Login))
 }
 

@@ -73,7 +73,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	needs := queue.Override(inherited, queue.Amended(inherited, req.GetNeeds()))
 	spec, err := Freeze(&api.TaskSpec{
 		Name:    cmp.Or(req.GetName(), fmt.Sprintf("merge of %d", req.GetTask())),
-		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,
+		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true, Keeping: req.GetKeeping(),
 		SkipFailed: req.GetSkipFailed(), SkipFailedPercent: req.GetSkipFailedPercent(),
 		Bundle: cmp.Or(req.GetBundle(), source.GetBundle()), Image: cmp.Or(req.GetImage(), source.GetImage()),
 		Software: cmp.Or(req.GetSoftware(), source.GetSoftware()), Text: slices.Concat(source.GetText(), req.GetText()),

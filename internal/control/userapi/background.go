@@ -32,6 +32,7 @@ func (svc *Service) Lead(ctx context.Context) {
 	chores.Go(func() { svc.startTasks(ctx) })
 	chores.Go(func() { svc.cleanUp(ctx) })
 	chores.Go(func() { svc.runTimers(ctx) })
+	chores.Go(func() { svc.delivery.Lead(ctx) })
 	chores.Wait()
 }
 
@@ -45,7 +46,7 @@ func (svc *Service) runTimers(ctx context.Context) {
 			return
 		}
 		maxWait := api.Duration(svc.settings().GetMaxWaitS())
-		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) {
+		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) || elapsed >= svc.Directory().Lease()/12 && svc.delivery.Expiring() {
 			swept = time.Now()
 			// A leader that was frozen does not count that time either.
 			svc.front.Note(ctx, "run the queue's timers", svc.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))

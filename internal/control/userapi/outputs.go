@@ -268,7 +268,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 	if err == nil && result.Repeat {
 		warnings, err = svc.firstWarnings(result.ID)
 	}
-	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
+	return svc.delivery.Announce(&api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}), err
 }
 
 func (svc *Service) planTree(ctx context.Context, t *draft) error {

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/datasets"
+	"example.org/tess/internal/control/delivery"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
@@ -53,6 +54,7 @@ type Service struct {
 	Config
 	Datasets   *datasets.Service
 	front      *frontend.Server
+	delivery   *delivery.Service
 	stores     *storeclient.Client
 	settled    wakeups // by task
 	tombstoned wakeups
@@ -66,18 +68,21 @@ type Service struct {
 // New returns a service, which must be given each leadership through Lead.
 func New(cfg Config) *Service {
 	n := cfg.Node
+	toStores := &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}
 	svc := &Service{
 		Config: cfg,
 		front:  frontend.New(frontend.Config{Node: n, Log: cfg.Log, Queue: cfg.Queue, Directory: cfg.Directory, Known: cfg.Known, Receipts: cfg.Receipts, Room: cfg.Room}),
-		stores: storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
+		stores: storeclient.New(toStores, cfg.Directory),
 		trees:  newTaskSet(), starts: newTaskSet(),
 	}
 	svc.Datasets = datasets.New(datasets.Config{Front: svc.front, Live: cfg.Live, Outputs: svc.holdOutputs, Warnings: datasetWarnings})
+	svc.delivery = delivery.New(delivery.Config{Front: svc.front, Tasks: svc, Stores: storeclient.New(toStores, cfg.Directory), LockOutputs: svc.outputs.lock})
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
 		svc.settled.wake(news.Settled...)
 		svc.trees.add(news.Trees)
 		svc.starts.add(news.Starts)
+		svc.delivery.Hear(news.Deliveries)
 		if news.Tombstoned {
 			svc.tombstoned.wake(0)
 		}
@@ -97,6 +102,9 @@ func (svc *Service) Mount(handle func(pattern string, h http.Handler, roles ...a
 	handle(path, svc.front.Admit(software), people...)
 	path, accounts := api.NewAccountsHandler(svc, options)
 	handle(path, svc.front.Admit(accounts), append(people, api.Role_ROLE_SITE)...)
+	path, outputs := api.NewOutputsHandler(svc.delivery, options)
+	handle(path, svc.front.Admit(outputs), people...)
+	handle(api.OutputsWhereaboutsProcedure, outputs, api.Role_ROLE_STORE)
 	_, keepers := api.NewCustodyHandler(custody{svc, svc.Datasets}, options)
 	handle(api.CustodySetHashProcedure, keepers, api.Role_ROLE_ORIGIN)
 	handle(api.CustodyTombstonesProcedure, keepers, api.Role_ROLE_STORE)

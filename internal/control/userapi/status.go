@@ -41,7 +41,8 @@ func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskSta
 func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
 	return poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
 		s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
-		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running, err
+		delivering := s.GetState() == queue.Done && s.Copying()
+		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running && !delivering, err
 	})
 }
 
@@ -85,6 +86,7 @@ func (svc *Service) withRunTime(s *api.TaskStatus) *api.TaskStatus {
 }
 
 func (svc *Service) withUnsaved(s *api.TaskStatus) *api.TaskStatus {
+	svc.delivery.AddDelays(s)
 	if s.GetRunning() > 0 {
 		s.Unsaved, _ = svc.Live.Unsaved(withRetries(s))
 	}

@@ -141,7 +141,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
-		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info, svc.Known)); err != nil {
+		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info, svc.Known), svc.delivery.Arrange(ctx, r, t.info)); err != nil {
 			return earlier, err
 		}
 		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
@@ -153,6 +153,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 	if err != nil || earlier.Repeat {
 		return earlier, err
 	}
+	_ = svc.delivery.LogQuotas(ctx, false) // so that one which has just been set binds this task. A chore tries again.
 	return svc.logDraft(ctx, t)
 }
 
@@ -226,7 +227,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	if err == nil && result.Repeat {
 		warnings, err = svc.firstWarnings(result.ID)
 	}
-	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
+	return svc.delivery.Announce(&api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}), err
 }
 
 // splitTask freezes a spec's datasets into the draft, and calls emit with each job.

@@ -63,7 +63,7 @@ func (t *memberTrees) get(key string, build func() (member, error)) (member, err
 }
 
 // blocks serves a catalogue entry that lies in an object, as an origin serves one in its archive.
-func (s *server) blocks(_ context.Context, req content.Request, out *content.Sender) error {
+func (s *server) blocks(ctx context.Context, req content.Request, out *content.Sender) error {
 	file, err := content.Entry(req)
 	if err != nil {
 		return err
@@ -71,6 +71,9 @@ func (s *server) blocks(_ context.Context, req content.Request, out *content.Sen
 	m, err := s.trees.get(string(file.Digest())+string(file.GetHash()), func() (member, error) { return s.findMember(file) })
 	if err == nil {
 		err = s.sendMember(m, req, out)
+	}
+	if errors.Is(err, packs.ErrNotFound) {
+		err = shelf{s}.sendRecalled(ctx, file, req, out)
 	}
 	if errors.Is(err, packs.ErrNotFound) {
 		return fmt.Errorf("%s has no good copy of %s in %s: %w", s.Name, file.GetPath(), file.GetObject(), content.ErrUnavailable)

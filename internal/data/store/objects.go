@@ -231,11 +231,8 @@ func (s *server) download(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	object, err := s.disk.Open(id)
+	object, err := shelf{s}.Open(r.Context(), id)
 	if err != nil {
-		if dead, _ := s.disk.Deleted(id.Key); dead {
-			err = packs.ErrDeleted
-		}
 		fail(w, err)
 		return
 	}

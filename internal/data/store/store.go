@@ -27,6 +27,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/courier"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
@@ -52,14 +53,15 @@ type Config struct {
 
 type server struct {
 	*node.Node
-	cfg    Config
-	disk   *packs.Store
-	tail   *tail.Server
-	peers  *liveness.Client
-	racer  *storeclient.Racer
-	client *storeclient.Client // for plain callers
-	trees  memberTrees
-	boot   string // random, so that peers notice each start
+	cfg     Config
+	disk    *packs.Store
+	tail    *tail.Server
+	peers   *liveness.Client
+	racer   *storeclient.Racer
+	client  *storeclient.Client // for plain callers
+	trees   memberTrees
+	courier *courier.Courier
+	boot    string // random, so that peers notice each start
 
 	view      atomic.Pointer[view]
 	surveyed  atomic.Pointer[view] // of the last survey to end
@@ -125,6 +127,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
 	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(s.acceptCopy))), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
+	s.courier = courier.New(n, shelf{s}, s.peers)
+	n.Handle("POST "+api.DeliverPath, s.answer(s.courier.Deliver), auth.Store, api.Role_ROLE_MATCHMAKER)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.Mux.HandleFunc("GET "+storeclient.ReadyPath, s.serveReady)
 	n.SetStatus(s.status)
@@ -169,7 +173,7 @@ func (s *server) status() *api.NodeStatus {
 	}
 	usage, err := s.disk.Usage()
 	lacking := s.backlog.counts()
-	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(lacking[secondCopy]), Holdings: s.holdings()}
+	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(lacking[secondCopy]), Holdings: s.holdings(), Delivers: true}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}

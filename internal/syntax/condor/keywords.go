@@ -23,6 +23,7 @@ type Job struct {
 	Time         units.Duration
 	Image        string // a local path, or one under /cvmfs
 	Arch         string // as Go names it
+	Destination  string // output_destination
 
 	process        int    // its number in its cluster
 	place          string // the line that names its executable
@@ -82,6 +83,7 @@ func readKeywords() map[string]setter {
 
 		"transfer_input_files":    setInputs,
 		"transfer_output_files":   func(j *Job, v string) error { j.outputs, j.listsOutputs = splitFiles(v), true; return nil },
+		"output_destination":      func(j *Job, v string) error { j.Destination = strings.Trim(v, `"`); return nil },
 		"transfer_output_remaps":  setRemaps,
 		"transfer_executable":     func(j *Job, v string) error { sent, err := parseBool(v); j.installed = !sent; return err },
 		"preserve_relative_paths": func(j *Job, v string) (err error) { j.keepPaths, err = parseBool(v); return err },

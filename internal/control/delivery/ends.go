@@ -1,0 +1,153 @@
+package delivery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/results"
+)
+
+// The two ends of a flow run aside, while nothing else of it changes.
+
+// claim marks the folder as the task's. If it is to have the only copies, a second store must see the mark,
+// since the first may have written to its own disk, under a mount point with nothing mounted.
+func (f *flow) claim() error {
+	order, err := f.order()
+	if err != nil {
+		return err
+	}
+	to, do := order.GetDestination(), func(store string) error {
+		_, err := f.p.send(f.ctx, store, order, nil)
+		return err
+	}
+	order.Claim = true
+	tried, err := f.p.inTurn(to, nil, do)
+	if order.Claim = false; err == nil && f.GetDropCopies() && len(to.GetStores()) != 1 {
+		_, err = f.p.inTurn(to, tried[len(tried)-1:], do)
+	}
+	return err
+}
+
+// finish has the manifest written that `tess get` would write for the owner.
+func (f *flow) finish(owner *api.Claims, retries int) error {
+	order, err := f.order()
+	if err != nil {
+		return err
+	}
+	spool, err := os.CreateTemp(f.p.Front.Node.Dir, "manifest-")
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	if err := cmp.Or(os.Remove(spool.Name()), f.writeManifest(auth.WithCaller(f.ctx, owner), order.GetDestination(), spool, retries)); err != nil {
+		return err
+	}
+	size, err := spool.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	order.ManifestOf, order.Retried = f.GetTask(), retries > 0
+	_, err = f.p.inTurn(order.GetDestination(), nil, func(store string) error {
+		_, err := f.p.send(f.ctx, store, order, io.NewSectionReader(spool, 0, size))
+		return err
+	})
+	return err
+}
+
+func (f *flow) writeManifest(ctx context.Context, to *api.Destination, w io.Writer, retries int) error {
+	if err := f.p.manifests.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer f.p.manifests.Release(1)
+	shown, err := f.p.Tasks.Show(ctx, &api.ShowRequest{Task: f.GetTask(), CompareInputs: !f.GetAllowEqualInputs()})
+	if err != nil {
+		return err
+	}
+	if err := results.CheckInputs(shown.GetLineage()); err != nil && !f.GetAllowEqualInputs() {
+		return lasting(err.Error() + ", so it needs --allow-equal-inputs")
+	}
+	manifest := results.NewWriter(w, f.GetTask(), nil)
+	for from := new(uint32); from != nil; {
+		page, err := f.p.Tasks.Jobs(ctx, &api.JobsRequest{Task: f.GetTask(), From: *from, Limit: storeclient.HoldsBatch})
+		if err != nil {
+			return err
+		}
+		if len(page.GetCapabilities()) != 1+retries { // it could list a job that has yet to be delivered
+			return errors.New("the task has just been retried")
+		}
+		jobs := slices.DeleteFunc(page.GetJobs(), (*api.Job).GetIntermediate)
+		described, err := f.describe(ctx, to, jobs)
+		if err != nil {
+			return err
+		}
+		for _, job := range jobs {
+			var files []results.File
+			if c := described[job.GetJob()]; c != nil {
+				files = []results.File{}
+				for _, m := range c.GetFiles() {
+					files = append(files, results.File{Name: m.GetName(), Size: m.GetSize(), BLAKE3: parcel.HashFrom(m.GetHash()).String()})
+				}
+			}
+			manifest.Add(results.Describe(job, shown.GetLineage(), files, described[job.GetJob()].GetCut()))
+		}
+		from = page.Next
+	}
+	return manifest.Finish(shown.GetLineage())
+}
+
+// describe lists the files of those jobs that have any. It asks the stores about what an earlier leader delivered, or memory had no room for.
+func (f *flow) describe(ctx context.Context, to *api.Destination, jobs []*api.Job) (map[uint32]*api.Consigned, error) {
+	described := map[uint32]*api.Consigned{}
+	var unknown []*load
+	for _, job := range jobs {
+		stored, c := results.Attempt(job).GetStored(), &api.Consigned{}
+		if text, ok := f.described[job.GetJob()]; stored != nil && ok && proto.Unmarshal(text, c) == nil {
+			described[job.GetJob()] = c
+		} else if stored != nil {
+			unknown = append(unknown, &load{job: job.GetJob(), stored: stored})
+		}
+	}
+	f.p.findHolders(ctx, unknown)
+	byStore := map[string][]*load{}
+	for _, l := range unknown {
+		stores := l.holders
+		if able := carriers(to, stores, nil, nil); len(able) > 0 { // only those can read a dropped one
+			stores = able
+		}
+		if len(stores) == 0 {
+			return nil, fmt.Errorf("job %d.%d: %w", f.GetTask(), l.job, errUnheld)
+		}
+		store := stores[rand.IntN(len(stores))].GetName()
+		byStore[store] = append(byStore[store], l)
+	}
+	var mu sync.Mutex
+	var group errgroup.Group
+	for store, all := range byStore {
+		for loads := range slices.Chunk(all, orderObjects) {
+			group.Go(func() error {
+				consigned, err := f.p.send(ctx, store, &api.DeliveryOrder{Consignments: consignments(loads)}, nil)
+				mu.Lock()
+				defer mu.Unlock()
+				for i := 0; i < len(loads) && err == nil; i++ {
+					described[loads[i].job], err = consigned[i], failure(store, consigned[i].GetHitch())
+				}
+				return err
+			})
+		}
+	}
+	return described, group.Wait()
+}

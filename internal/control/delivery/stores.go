@@ -1,0 +1,149 @@
+package delivery
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/results"
+)
+
+var (
+	errUnheld    = errors.New("no store that answers has its outputs")
+	errNoCarrier = errors.New("no store that may use the destination answers")
+)
+
+func (svc *Service) patience() time.Duration { return liveness.Patience(svc.Front.Directory().Lease()) }
+
+func (svc *Service) token(role api.Role) string {
+	return svc.Front.Node.Keys.SignOldest(auth.Store, &api.Claims{Role: role, Name: svc.Front.Node.Name})
+}
+
+// liveStores leaves out those that have failed a call, until they answer a probe.
+func (svc *Service) liveStores() []*api.Node {
+	calls := svc.Stores.HTTP()
+	return only(calls.Prefer(svc.Front.Directory().Servers(api.Role_ROLE_STORE, ""), svc.patience()), func(n *api.Node) bool { return !calls.Avoided(n.GetAddress()) })
+}
+
+func only[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(item T) bool { return !keep(item) })
+}
+
+// findHolders asks the stores where the loads were when they committed, and about any that is not found there, all.
+func (svc *Service) findHolders(ctx context.Context, loads []*load) {
+	svc.askHolders(ctx, loads, only(svc.liveStores(), func(n *api.Node) bool {
+		return slices.ContainsFunc(loads, func(l *load) bool { return placement.Likely(n, l.stored.GetRegions()) })
+	}))
+	if rest := only(loads, func(l *load) bool { return len(l.holders) == 0 }); len(rest) > 0 {
+		svc.askHolders(ctx, rest, svc.liveStores())
+	}
+}
+
+func (svc *Service) askHolders(ctx context.Context, loads []*load, stores []*api.Node) {
+	ids := make([]storeclient.ID, len(loads))
+	for i, l := range loads {
+		ids[i] = storeclient.ID{Key: l.stored.GetObject(), Hash: parcel.HashFrom(l.stored.GetManifestHash())}
+	}
+	answers := svc.Stores.Holds(ctx, svc.token(api.Role_ROLE_STORE), stores, ids)
+	for _, store := range stores {
+		for i, has := range answers[store.GetName()].Has {
+			if has {
+				loads[i].holders = append(loads[i].holders, store)
+			}
+		}
+	}
+}
+
+// carriers returns the stores that are best placed to copy an object to a destination, of those that have not tried.
+// A holder beside the destination sends it over no link, and any other holder over one. Failing those, a store fetches it.
+func carriers(to *api.Destination, holders, live []*api.Node, tried []string) []*api.Node {
+	for _, stores := range [][]*api.Node{holders, live} {
+		able := only(stores, func(n *api.Node) bool { return to.ReachedBy(n.GetName()) && !slices.Contains(tried, n.GetName()) })
+		if near := only(able, func(n *api.Node) bool { return n.GetRegion() == to.GetRegion() }); len(near) > 0 {
+			return near
+		} else if len(able) > 0 {
+			return able
+		}
+	}
+	return nil
+}
+
+// inTurn has one store after another do something at a destination, until one succeeds. It returns all that it has tried.
+func (svc *Service) inTurn(to *api.Destination, tried []string, do func(store string) error) ([]string, error) {
+	var first error
+	for range mostTries {
+		stores := carriers(to, nil, svc.liveStores(), tried)
+		if len(stores) == 0 {
+			break
+		}
+		tried = append(tried, stores[0].GetName())
+		err := do(stores[0].GetName())
+		if err == nil || isLasting(err) {
+			return tried, err
+		}
+		first = cmp.Or(first, err)
+	}
+	return tried, cmp.Or(first, errNoCarrier)
+}
+
+func consignments(loads []*load) (all []*api.Consignment) {
+	for _, l := range loads {
+		c := &api.Consignment{Stored: l.stored, Subfolder: results.JobFolder(l.job)}
+		for _, holder := range l.holders {
+			c.Holders = append(c.Holders, holder.GetName())
+		}
+		all = append(all, c)
+	}
+	return all
+}
+
+// send gives a store an order, and perhaps a manifest. The store's heartbeats tell a long copy from a dead store, so orders need no lease.
+func (svc *Service) send(ctx context.Context, store string, order *api.DeliveryOrder, manifest *io.SectionReader) ([]*api.Consigned, error) {
+	var head bytes.Buffer
+	if _, err := protodelim.MarshalTo(&head, order); err != nil {
+		return nil, err
+	}
+	req := liveness.Request{
+		Method: http.MethodPost, Address: svc.Front.Directory().Node(store).GetAddress(), Name: store, Path: api.DeliverPath,
+		Token: svc.token(api.Role_ROLE_MATCHMAKER), Body: io.NopCloser(&head), Size: int64(head.Len()),
+	}
+	if manifest != nil {
+		req.Body, req.Size = io.NopCloser(io.MultiReader(&head, manifest)), req.Size+manifest.Size()
+	}
+	body, err := svc.Stores.HTTP().Call(ctx, req, svc.patience())
+	if err != nil {
+		return nil, fmt.Errorf("%s, or the destination, does not answer: %w", store, err)
+	}
+	defer body.Close()
+	result := &api.DeliveryResult{}
+	text, err := io.ReadAll(body)
+	if err = cmp.Or(err, proto.Unmarshal(text, result), failure(store, result.GetHitch())); err == nil && len(result.GetConsigned()) != len(order.GetConsignments()) {
+		err = fmt.Errorf("%s answers for %d objects of %d", store, len(result.GetConsigned()), len(order.GetConsignments()))
+	}
+	return result.GetConsigned(), err
+}
+
+func failure(store string, h *api.Hitch) error {
+	switch {
+	case h == nil:
+		return nil
+	case h.GetLasting():
+		return lasting(h.GetReason())
+	}
+	return fmt.Errorf("%s: %s", store, h.GetReason())
+}

@@ -1,0 +1,352 @@
+package queue
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/results"
+)
+
+// A task's deliveries lie among its changing keys, and so go with it.
+func deliveryKeys(task uint64) record.Key { return append(changingKeys(task), 'd') } // + number: Delivery
+
+// deliveredKeys is followed by a page, as of states, and holds the Bits of the jobs that have been done.
+func (d *Delivery) deliveredKeys() record.Key {
+	return append(changingKeys(d.GetTask()), 'b').U32(d.GetNumber())
+}
+
+func openDeliveryKeys() record.Key { return record.Key("qwo") }
+
+// folderKey starts the keys of the open deliveries to a folder, and to those within it.
+func folderKey(destination, folder string) record.Key {
+	return append(openDeliveryKeys().Text(destination), folder+"/"...)
+}
+
+func (d *Delivery) openKey() record.Key {
+	return append(folderKey(d.GetDestination(), d.GetFolder()), 0).U64(d.GetTask())
+}
+
+func (d *Delivery) key() record.Key { return deliveryKeys(d.GetTask()).U32(d.GetNumber()) }
+
+// To names the delivery's folder as users do.
+func (d *Delivery) To() string { return d.GetDestination() + ":/" + d.GetFolder() }
+
+const maxDeliveries = 16
+
+// Deliveries lists those of a task that is no retry.
+func Deliveries(r pebble.Reader, task uint64) (all []*Delivery, err error) {
+	err = record.Each(r, deliveryKeys(task), deliveryKeys(task).End(), func(_ record.Key, d *Delivery) (bool, error) {
+		all = append(all, d)
+		return true, nil
+	})
+	return all, err
+}
+
+// Delivering lists the tasks that have open deliveries.
+func Delivering(r pebble.Reader) (tasks []uint64, err error) {
+	err = record.Scan(r, openDeliveryKeys(), openDeliveryKeys().End(), func(key record.Key, _ []byte) (bool, error) {
+		tasks = append(tasks, key.LastU64())
+		return true, nil
+	})
+	return tasks, err
+}
+
+// Has reports whether the delivery has done a job.
+func (d *Delivery) Has(r pebble.Reader, job uint32) (bool, error) {
+	done, err := record.Bytes(r, d.deliveredKeys().U32(job/statePage))
+	return Bits(done).has(job % statePage), err
+}
+
+// Undelivered calls fn with the committed jobs that a delivery has yet to do, until it returns false. It goes round from about one job on.
+func (c Chain) Undelivered(d *Delivery, from uint32, fn func(v *View, job uint32) (bool, error)) error {
+	var pages uint32
+	for _, v := range c {
+		pages = max(pages, (v.Info.GetSpan()+statePage-1)/statePage)
+	}
+	for i := range pages {
+		page := (from/statePage + i) % pages
+		done, err := record.Bytes(c[0].r, d.deliveredKeys().U32(page))
+		if err != nil {
+			return err
+		}
+		for _, v := range c { // a job that has committed is in no later retry
+			if _, err := v.state(page * statePage); err != nil {
+				return err
+			} else if v.statesPage != page {
+				continue
+			}
+			for j, st := range v.states {
+				if state(st).phase() != committed || Bits(done).has(uint32(j)) {
+					continue
+				}
+				if more, err := fn(v, page*statePage+uint32(j)); !more || err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Whereabouts says at which destination an object is, if its copies have been dropped and it has not been removed.
+func Whereabouts(r pebble.Reader, object string) (*api.WhereaboutsResponse, error) {
+	var task uint64
+	var number uint32
+	nowhere, h := &api.WhereaboutsResponse{}, &History{}
+	if n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &number); n < 2 {
+		return nowhere, nil
+	}
+	_, err := record.Get(r, jobsKey(task).U32(number), h)
+	stored := h.output()
+	if err != nil || stored.GetObject() != object {
+		return nowhere, err
+	}
+	// It does not go by h.Dropped, which a backup may be too old to have.
+	v, err := Read(r, task)
+	if err != nil || !v.Info.GetDelivery().GetDropCopies() {
+		return nowhere, err
+	}
+	d := v.Info.GetDelivery()
+	return &api.WhereaboutsResponse{
+		Destination: d.GetDestination(), Folder: d.GetFolder(), Consignment: &api.Consignment{Stored: stored, Subfolder: results.JobFolder(number)},
+	}, nil
+}
+
+func (h *History) output() *api.Stored { return (&Job{Earlier: h.GetRuns(), History: h}).Output() }
+
+// addDeliveries completes the status of a task, given its progress.
+func (all *Statuses) addDeliveries(s *api.TaskStatus, p *Progress) error {
+	if p.GetDeliveries() == 0 {
+		return nil
+	}
+	if original := p.GetRetryOf(); original != 0 {
+		p, err := ReadProgress(all.r, original)
+		if err != nil {
+			return err
+		}
+		whole, err := all.Of(original, p)
+		s.Deliveries = whole.GetDeliveries()
+		return err
+	}
+	deliveries, err := Deliveries(all.r, s.GetTask())
+	for _, d := range deliveries {
+		status := &api.DeliveryStatus{To: d.To(), Delivered: d.GetJobs(), Bytes: d.GetBytes(), Reason: d.GetStopped(), DropsCopies: d.GetDropCopies()}
+		switch {
+		case d.GetStopped() != "":
+			status.State = api.DeliveryStopped
+		case d.GetClosed():
+			status.State = api.DeliveryDone
+		case d.GetJobs() < s.GetCommitted() || HasEnded(s):
+			status.State = api.DeliveryCopying
+		default:
+			status.State = api.DeliveryWaiting
+		}
+		s.Deliveries = append(s.Deliveries, status)
+	}
+	return err
+}
+
+// HasEnded reports whether none of a task's jobs will run again without a retry.
+func HasEnded(s *api.TaskStatus) bool {
+	return s.GetState() == Done || s.GetState() == Failed || s.GetState() == Cancelled
+}
+
+// delivering applies what commands do to deliveries.
+type delivering struct{ *step }
+
+// of lists a task's deliveries.
+func (s delivering) of(task uint64) []*Delivery {
+	all, err := Deliveries(s.Batch, task)
+	s.Check(err)
+	return all
+}
+
+// checkFree refuses a folder whose files could have the names of those that another task is delivering. Not every destination can refuse
+// to overwrite, so this is what keeps two tasks from racing there.
+func (s delivering) checkFree(task uint64, d *Delivery) error {
+	if d == nil {
+		return nil
+	}
+	var other uint64
+	look := func(base record.Key, from, to string) {
+		s.Check(record.Scan(s.Batch, slices.Concat(base, []byte(from)), slices.Concat(base, []byte(to)), func(key record.Key, _ []byte) (bool, error) {
+			if rest, _, _ := strings.Cut(string(key[len(base):]), "\x00"); results.Owns(rest) && (key.LastU64() != task || rest != "") {
+				other = key.LastU64()
+			}
+			return other == 0, nil
+		}))
+	}
+	own := folderKey(d.GetDestination(), d.GetFolder())
+	look(own, "\x00", "\x01")
+	look(own, "0", ":")
+	for folder := d.GetFolder(); strings.Contains(folder, "/"); folder = path.Dir(folder) {
+		if results.Owns(path.Base(folder)) {
+			task = 0 // not even its own
+			look(folderKey(d.GetDestination(), path.Dir(folder)), "\x00", "\x01")
+		}
+	}
+	if other != 0 {
+		return record.Refuse(record.ErrTooEarly, "task %d is being delivered to %s, or to a folder that overlaps it: choose another", other, d.To())
+	}
+	return nil
+}
+
+// checkNew is checkFree for a submission. A retry goes where its task does.
+func (s delivering) checkNew(info *Info) error {
+	if info.GetRetryOf() != 0 {
+		return nil
+	}
+	return s.checkFree(0, info.GetDelivery())
+}
+
+// sealed opens the delivery of a new task, or all those of the task that it retries.
+func (s delivering) sealed(t *task, info *Info) {
+	original := info.GetRetryOf()
+	if original == 0 {
+		if d := info.GetDelivery(); d != nil {
+			s.begin(t.ID, proto.CloneOf(d))
+		}
+		return
+	}
+	t.progress.Deliveries = s.progressOf(original).GetDeliveries()
+	for _, d := range s.of(original) {
+		if !d.GetClaimed() && s.checkFree(original, d) != nil { // it had made nothing, and its folder has gone to another
+			d.Stopped = "another task is being delivered there"
+		} else {
+			d.Closed, d.Stopped = false, ""
+			s.Set(d.openKey(), nil)
+		}
+		s.put(d)
+	}
+}
+
+func (s delivering) begin(task uint64, d *Delivery) {
+	p := s.progressOf(task)
+	d.Task, d.Number = task, p.GetDeliveries()+1
+	for _, id := range append([]uint64{task}, p.GetRetries()...) {
+		s.change(id, func(p *Progress) { p.Deliveries = d.GetNumber() })
+	}
+	s.Set(d.openKey(), nil)
+	s.put(d)
+}
+
+func (s delivering) put(d *Delivery) {
+	s.Put(d.key(), d)
+	s.tell(d.GetTask())
+}
+
+func (s delivering) tell(task uint64) {
+	news := &s.feed.news
+	news.Deliveries, news.Settled = append(news.Deliveries, task), append(append(news.Settled, task), s.progressOf(task).GetRetries()...)
+}
+
+func (s delivering) export(c *Export) error {
+	d, task := c.GetDelivery(), c.GetDelivery().GetTask()
+	if s.progressOf(task) == nil {
+		return notFound(task)
+	}
+	all := s.of(task)
+	i := slices.IndexFunc(all, func(old *Delivery) bool { return old.To() == d.To() })
+	if !c.GetCancel() {
+		if i < 0 && len(all) >= maxDeliveries {
+			return record.Refuse(record.ErrTooEarly, "task %d has %d deliveries, which is the limit: forget one with `tess export --cancel`", task, len(all))
+		}
+		if err := s.checkFree(task, d); err != nil {
+			return err
+		}
+	}
+	if i >= 0 {
+		d.DropCopies = all[i].GetDropCopies() // as the task was submitted
+		s.Delete(all[i].key())
+		s.Delete(all[i].openKey())
+		s.DeleteAll(all[i].deliveredKeys())
+	}
+	if c.GetCancel() {
+		s.tell(task)
+	} else {
+		s.begin(task, d)
+	}
+	expiring(s).restart(task)
+	return nil
+}
+
+func (s delivering) advance(c *Delivered) {
+	for _, a := range c.GetAdvances() {
+		d := &Delivery{}
+		if !s.Get(deliveryKeys(a.GetTask()).U32(a.GetNumber()), d) || d.GetClosed() {
+			continue
+		}
+		s.mark(d, slices.Concat(a.GetJobs(), a.GetReadBack()))
+		chain := append([]uint64{d.GetTask()}, s.progressOf(d.GetTask()).GetRetries()...)
+		if d.GetDropCopies() {
+			for _, id := range chain {
+				s.dropCopies(id, a.GetReadBack())
+			}
+		}
+		d.Bytes, d.Claimed = d.GetBytes()+a.GetBytes(), d.GetClaimed() || a.GetClaimed()
+		if a.GetClose() && int(a.GetRetries()) == len(chain)-1 {
+			d.Closed, d.Stopped = true, clip(a.GetStopped())
+			s.Delete(d.openKey())
+			expiring(s).restart(d.GetTask())
+		}
+		s.put(d)
+	}
+}
+
+func (s delivering) mark(d *Delivery, jobs []uint32) {
+	pages := map[uint32]*Bits{}
+	for _, job := range jobs {
+		page := job / statePage
+		if pages[page] == nil {
+			done, err := record.Bytes(s.Batch, d.deliveredKeys().U32(page))
+			s.Check(err)
+			pages[page] = (*Bits)(&done)
+		}
+		if !pages[page].has(job % statePage) {
+			pages[page].Add(job % statePage)
+			d.Jobs++
+		}
+	}
+	for _, page := range slices.Sorted(maps.Keys(pages)) {
+		s.Set(d.deliveredKeys().U32(page), *pages[page])
+	}
+}
+
+// dropCopies tombstones the outputs of those jobs that committed in one task or retry.
+func (s delivering) dropCopies(task uint64, jobs []uint32) {
+	var freed int64
+	for _, job := range jobs {
+		h := &History{}
+		s.Get(jobsKey(task).U32(job), h)
+		if stored := h.output(); stored != nil && !h.GetDropped() {
+			h.Dropped, freed = true, freed+charged(stored)
+			s.Put(jobsKey(task).U32(job), h)
+			s.tombstone(stored.GetObject())
+		}
+	}
+	books(s).free(task, freed)
+}
+
+// forget is for a task that is being removed.
+func (s delivering) forget(task uint64) {
+	for _, d := range s.of(task) {
+		s.Delete(d.openKey())
+		s.tell(task)
+	}
+}
+
+// noteProgress tells of a task whose deliveries may have more to do.
+func (n *News) noteProgress(task uint64, p *Progress) {
+	if p.GetDeliveries() > 0 {
+		n.Deliveries = append(n.Deliveries, cmp.Or(p.GetRetryOf(), task))
+	}
+}

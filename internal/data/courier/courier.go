@@ -1,0 +1,267 @@
+// Package courier is the part of a store that copies objects to destinations, on the leader's orders, and reads them back from there.
+// It keeps nothing on disk, and any order may be repeated.
+package courier
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/destination"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/results"
+)
+
+// objectsAtOnce is for one order. Only small objects share one, and their time goes in round trips and syncs.
+const objectsAtOnce = 8
+
+// An Object is a parcel that has been opened. Its bytes are not verified.
+type Object struct {
+	*io.SectionReader
+	io.Closer
+}
+
+// Shelf is a store's own objects.
+type Shelf interface {
+	// Open calls Courier.Recall for an object that has a tombstone.
+	Open(ctx context.Context, id storeclient.ID) (Object, error)
+	// Suspect has the store verify its copy.
+	Suspect(id storeclient.ID)
+}
+
+// A Courier is safe for concurrent use.
+type Courier struct {
+	node      *node.Node
+	shelf     Shelf
+	peers     *liveness.Client
+	leader    api.OutputsClient
+	delivered prometheus.Counter
+
+	mu       sync.Mutex
+	opened   map[string]opened // by name
+	recalled map[string]*recalled
+}
+
+type opened struct {
+	*destination.Destination
+	cfg *api.Destination
+}
+
+// New returns the courier of a store, which reaches the others through peers.
+func New(n *node.Node, shelf Shelf, peers *liveness.Client) *Courier {
+	return &Courier{
+		node: n, shelf: shelf, peers: peers, leader: api.NewOutputsClient(n.Control, dial.MatchmakerURL),
+		opened: map[string]opened{}, recalled: map[string]*recalled{},
+		delivered: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "tess_store_delivered_bytes_total", Help: "Bytes of outputs copied to destinations, or found there.",
+		}),
+	}
+}
+
+func (c *Courier) patience() time.Duration { return liveness.Patience(c.node.Directory().Lease()) }
+
+func (c *Courier) destination(cfg *api.Destination) (*destination.Destination, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if known := c.opened[cfg.GetName()]; proto.Equal(known.cfg, cfg) {
+		return known.Destination, nil
+	}
+	d, err := destination.Open(cfg, c.node.Dialer.DialContext)
+	if err == nil {
+		c.opened[cfg.GetName()] = opened{d, cfg}
+	}
+	return d, err
+}
+
+// Deliver answers a request to api.DeliverPath.
+func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+	body, t := bufio.NewReader(beat.Watch(r.Body)), &trip{Courier: c, order: &api.DeliveryOrder{}, moved: beat.Moved}
+	if err := protodelim.UnmarshalFrom(body, t.order); err != nil {
+		return nil, err
+	}
+	consigned, err := t.run(r.Context(), body)
+	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err)})
+}
+
+func hitch(err error) *api.Hitch {
+	if err == nil {
+		return nil
+	}
+	return &api.Hitch{Reason: strings.ToValidUTF8(err.Error(), "?"), Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName)}
+}
+
+// A trip is the carrying out of one order.
+type trip struct {
+	*Courier
+	order  *api.DeliveryOrder
+	folder *destination.Folder // nil if objects are only described
+	moved  func()
+}
+
+func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error) {
+	if t.order.GetManifestOf() == 0 {
+		_, _ = io.Copy(io.Discard, rest) // only then is ctx ended if the leader goes
+	}
+	if cfg := t.order.GetDestination(); cfg != nil {
+		d, err := t.destination(cfg)
+		if err != nil {
+			return nil, err
+		}
+		t.folder = d.In(t.order.GetFolder(), t.moved)
+		if err := t.checkMark(ctx); err != nil {
+			return nil, err
+		}
+		if t.order.GetManifestOf() != 0 {
+			return nil, t.putManifest(ctx, rest)
+		}
+	}
+	orders := t.order.GetConsignments()
+	consigned, names := make([]*api.Consigned, len(orders)), make([][]string, len(orders))
+	var group errgroup.Group
+	group.SetLimit(objectsAtOnce)
+	for i, c := range orders {
+		group.Go(func() (err error) {
+			consigned[i] = &api.Consigned{}
+			if names[i], err = t.carry(ctx, c, consigned[i]); err != nil {
+				consigned[i] = &api.Consigned{Hitch: hitch(err)}
+			}
+			return nil
+		})
+	}
+	if _ = group.Wait(); t.folder == nil { // none fails
+		return consigned, nil
+	}
+	return consigned, t.folder.Flush(slices.Concat(names...)...)
+}
+
+// checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.
+func (t *trip) checkMark(ctx context.Context) (err error) {
+	mark := destination.Small(results.MarkName, []byte(t.order.GetOwner()))
+	if !t.order.GetClaim() {
+		err = t.folder.Check(ctx, mark.File)
+	} else if err = t.folder.Put(ctx, mark, false); err == nil {
+		err = t.folder.Flush(mark.Name)
+	}
+	switch {
+	case errors.Is(err, destination.ErrTaken):
+		return fmt.Errorf("the folder is not this task's: %w", err)
+	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
+		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed or its disk were not mounted", mark.Name)
+	}
+	return err
+}
+
+// listName is where the head of a parcel is kept, if the destination may come to have its only copy.
+func listName(subfolder string) string { return ".tess-lists/" + subfolder }
+
+// carry copies and describes one object, and returns the names that it has at the destination.
+func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned) (names []string, err error) {
+	id := storeclient.ID{Key: c.GetStored().GetObject(), Hash: parcel.HashFrom(c.GetStored().GetManifestHash())}
+	from := func(offset int64) (io.ReadCloser, error) { return t.fetch(ctx, id, c.GetHolders(), offset) }
+	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
+		defer object.Close()
+		defer func() {
+			if errors.Is(err, parcel.ErrCorrupt) {
+				t.shelf.Suspect(id)
+			}
+		}()
+		from = func(offset int64) (io.ReadCloser, error) {
+			return io.NopCloser(io.NewSectionReader(object, offset, object.Size()-offset)), nil
+		}
+	} else if len(c.GetHolders()) == 0 {
+		return nil, openErr
+	}
+	head, err := from(0)
+	if err != nil {
+		return nil, err
+	}
+	m, err := parcel.ReadManifest(head, id.Hash)
+	if err := errors.Join(err, head.Close()); err != nil {
+		return nil, err
+	}
+	t.moved()
+	out.Files = m.Proto().GetMembers()
+	var files []destination.File
+	for _, f := range m.Files {
+		file := destination.File{File: f, Open: func() (io.ReadCloser, error) {
+			if f.Size == 0 {
+				return http.NoBody, nil
+			}
+			return from(f.Offset)
+		}}
+		if cut, err := isCut(file); err != nil {
+			return nil, err
+		} else if cut {
+			out.Cut = append(out.Cut, f.Name)
+		}
+		file.Name = path.Join(c.GetSubfolder(), f.Name)
+		files = append(files, file)
+	}
+	if t.folder == nil {
+		return nil, nil
+	}
+	if t.order.GetSoleCopy() {
+		files = append(files, destination.Small(listName(c.GetSubfolder()), m.Head()))
+	}
+	var group errgroup.Group
+	group.SetLimit(max(objectsAtOnce/len(t.order.GetConsignments()), 1))
+	for _, f := range files {
+		group.Go(func() error { defer t.moved(); return t.folder.Put(ctx, f, t.order.GetSoleCopy()) })
+		names = append(names, f.Name)
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	t.delivered.Add(float64(m.FileBytes()))
+	return names, nil
+}
+
+func isCut(f destination.File) (bool, error) {
+	if !results.MayBeCut(f.Name, f.Size) {
+		return false, nil
+	}
+	r, err := f.Open()
+	if err != nil {
+		return false, err
+	}
+	defer r.Close()
+	var cut results.CutFinder
+	err = f.Copy(&cut, r)
+	return cut.Found, err
+}
+
+// fetch reads an object from another store, for a destination that none of its holders can reach.
+func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset int64) (body io.ReadCloser, err error) {
+	token := c.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: id.Key})
+	for _, name := range holders {
+		body, err = c.peers.Call(ctx, liveness.Request{
+			Method: http.MethodGet, Address: c.node.Directory().Node(name).GetAddress(), Name: name,
+			Path: storeclient.ObjectPath + storeclient.Query(id.Key, id.Hash), Token: token, From: offset,
+		}, c.patience())
+		if err == nil {
+			break
+		}
+	}
+	return body, err
+}

@@ -1,0 +1,168 @@
+package courier
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/destination"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/results"
+)
+
+// Any other error of Recall may pass.
+var (
+	// ErrNowhere says that no destination holds the object for the grid.
+	ErrNowhere = errors.New("it is at no destination")
+	// ErrMissing says that this store will not get the object from its destination.
+	ErrMissing = errors.New("cannot be read back")
+)
+
+// recalled is where an object was found a moment ago.
+type recalled struct {
+	manifest  *parcel.Manifest
+	folder    *destination.Folder
+	subfolder string
+	// A reader is told nothing of a failure in the middle of an answer, so it is told when it asks again.
+	missing atomic.Pointer[error]
+}
+
+// Recall opens an object whose copies the stores have dropped, as the parcel that it was.
+func (c *Courier) Recall(ctx context.Context, key string) (*parcel.Manifest, Object, error) {
+	c.mu.Lock()
+	at := c.recalled[key]
+	c.mu.Unlock()
+	if at == nil {
+		var err error
+		if at, err = c.find(ctx, key); err != nil {
+			return nil, Object{}, err
+		}
+		c.remember(key, at)
+	}
+	if err := at.missing.Load(); err != nil {
+		return nil, Object{}, *err
+	}
+	r := &reader{ctx: ctx, recalled: at}
+	return at.manifest, Object{io.NewSectionReader(r, 0, at.manifest.Size), r}, nil
+}
+
+// remember spares the leader a question for each range. It is brief, since the object may be removed.
+func (c *Courier) remember(key string, at *recalled) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.recalled[key] = at
+	time.AfterFunc(2*c.patience(), func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.recalled, key)
+	})
+}
+
+func (c *Courier) find(ctx context.Context, key string) (*recalled, error) {
+	where, err := c.leader.Whereabouts(ctx, &api.WhereaboutsRequest{Object: key})
+	if connect.CodeOf(err) == connect.CodeUnimplemented || err == nil && where.GetDestination() == "" { // nothing is dropped while release 0.6 may lead
+		return nil, ErrNowhere
+	} else if err != nil {
+		return nil, err
+	}
+	cfg := c.node.Directory().Destination(where.GetDestination())
+	if cfg == nil {
+		return nil, fmt.Errorf("its only copy is at the destination %s, which grid.yaml no longer has", where.GetDestination())
+	} else if !cfg.ReachedBy(c.node.Name) {
+		return nil, fmt.Errorf("it %w from %s by this store", ErrMissing, cfg.GetName())
+	}
+	d, err := c.destination(cfg)
+	if err != nil {
+		return nil, err
+	}
+	at := &recalled{folder: d.In(where.GetFolder(), func() {}), subfolder: where.GetConsignment().GetSubfolder()}
+	head, err := at.read(ctx, listName(at.subfolder), 0)
+	if err == nil {
+		defer head.Close()
+		at.manifest, err = parcel.ReadManifest(head, parcel.HashFrom(where.GetConsignment().GetStored().GetManifestHash()))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("its only copy is at %s:/%s: %w", cfg.GetName(), where.GetFolder(), err)
+	}
+	return at, nil
+}
+
+// read takes a file for missing only if the folder's mark is seen. A disk that is not mounted lacks both.
+func (at *recalled) read(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+	r, err := at.folder.Read(ctx, name, offset)
+	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, destination.ErrTaken) {
+		return r, err
+	}
+	mark, markErr := at.folder.Read(ctx, results.MarkName, 0)
+	if markErr != nil {
+		return nil, errors.New(err.Error())
+	}
+	defer mark.Close()
+	return nil, at.lose(name)
+}
+
+func (at *recalled) lose(name string) error {
+	err := fmt.Errorf("%s %w: it has been changed or removed at its destination", name, ErrMissing)
+	at.missing.Store(&err)
+	return err
+}
+
+// A reader joins a parcel's head and files. It keeps a file open while it is read in order.
+type reader struct {
+	*recalled
+	ctx context.Context
+
+	mu        sync.Mutex
+	body      io.ReadCloser
+	next, end int64 // of body, in the parcel
+}
+
+func (r *reader) ReadAt(p []byte, offset int64) (n int, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if head := r.manifest.Head(); offset < int64(len(head)) {
+		n = copy(p, head[offset:])
+	}
+	for files := r.manifest.Files; n < len(p); {
+		at := offset + int64(n)
+		f := files[sort.Search(len(files), func(i int) bool { return files[i].Offset+files[i].Size > at })]
+		name := path.Join(r.subfolder, f.Name)
+		if r.body == nil || r.next != at || at == r.end {
+			r.drop()
+			if r.body, err = r.read(r.ctx, name, at-f.Offset); err != nil {
+				return n, err
+			}
+			r.next, r.end = at, f.Offset+f.Size
+		}
+		got, err := io.ReadFull(r.body, p[n:n+int(min(int64(len(p)-n), r.end-at))])
+		if n, r.next = n+got, at+int64(got); err != nil {
+			r.drop()
+			return n, fmt.Errorf("read %s from its destination: %s", name, err.Error())
+		}
+	}
+	return n, nil
+}
+
+func (r *reader) drop() {
+	if r.body != nil {
+		_ = r.body.Close() // it was only read
+		r.body = nil
+	}
+}
+
+func (r *reader) Close() error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.drop()
+	return nil
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/courier"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/store/packs"
+)
+
+// shelf is all that a store can read: its own objects, and those that the stores have left to a destination.
+type shelf struct{ s *server }
+
+func (h shelf) Open(ctx context.Context, id packs.ID) (courier.Object, error) {
+	own, err := h.s.disk.Open(id)
+	if err == nil {
+		return courier.Object{SectionReader: own.SectionReader, Closer: own}, nil
+	}
+	if dead, _ := h.s.disk.Deleted(id.Key); !dead {
+		return courier.Object{}, err
+	}
+	_, object, err := h.s.courier.Recall(ctx, id.Key)
+	if errors.Is(err, courier.ErrNowhere) {
+		err = packs.ErrDeleted
+	} else if errors.Is(err, courier.ErrMissing) {
+		err = fmt.Errorf("%w: %w", packs.ErrNotFound, err)
+	}
+	return object, err
+}
+
+func (h shelf) Suspect(id packs.ID) { _ = h.s.disk.Check(id, unpaced) } // which drops a bad copy
+
+// sendRecalled is sendMember for a file that is only at a destination. Any other is packs.ErrNotFound.
+func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Request, out *content.Sender) (err error) {
+	if dead, _ := h.s.disk.Deleted(file.GetObject()); !dead {
+		return packs.ErrNotFound
+	}
+	defer func() {
+		if errors.Is(err, courier.ErrNowhere) {
+			err = packs.ErrNotFound
+		} else if errors.Is(err, courier.ErrMissing) || errors.Is(err, content.ErrCorrupt) {
+			err = fmt.Errorf("%s of %s has been changed or removed at the destination that has its only copy: %w", file.GetPath(), file.GetObject(), content.ErrUnavailable)
+		}
+	}()
+	manifest, object, err := h.s.courier.Recall(ctx, file.GetObject())
+	if err != nil {
+		return err
+	}
+	defer object.Close()
+	f, ok := manifest.File(file.GetPath())
+	if !ok || f.Hash != parcel.HashFrom(file.GetHash()) {
+		return packs.ErrNotFound
+	}
+	m, err := h.s.trees.get("recalled "+string(file.Digest()), func() (member, error) {
+		tree, err := content.BuildTree(io.NewSectionReader(object, f.Offset, f.Size), f.Size)
+		if err == nil && tree.Hash != content.Hash(f.Hash) {
+			err = content.ErrCorrupt
+		}
+		return member{tree: tree}, err
+	})
+	if err != nil {
+		return err
+	}
+	offset, length := req.Range(f.Size)
+	return out.Send(m.tree, io.NewSectionReader(object, f.Offset+offset, length))
+}
