@@ -149,7 +149,7 @@ func (l *layout) object(key *riofs.Key) (*object, error) {
 	}
 	o := &object{top: &column{}, named: map[string][]*column{}}
 	if isTree(*key) {
-		data, err := key.Bytes()
+		data, err := dataOf(l.file, key)
 		if err == nil && key.ClassName() == rntupleClass {
 			err = readRNTuple(o.top, l.file, data)
 			l.reads = append(l.reads, Range{0, min(rntupleBuffer, l.size)}, Range{key.SeekKey(), min(key.SeekKey()+rntupleBuffer, l.size)})

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -85,5 +87,20 @@ func TestAFailedFetchIsNoReasonToStageAFileWhole(t *testing.T) {
 	_, err := new(Reader).Locate(t.Context(), File{1000, func(io.Writer, int64, int64) error { return down }}, []*api.Selection{{}})
 	if _, bad := errors.AsType[BadFileError](err); bad || !errors.Is(err, down) {
 		t.Error(err)
+	}
+}
+
+func TestALongDescriptionIsFetchedInOnePiece(t *testing.T) {
+	dir := os.Getenv("HEP_SAMPLES")
+	if dir == "" {
+		t.Skip("needs HEP_SAMPLES")
+	}
+	file, fetches := fileOf(read(t, filepath.Join(dir, "nanoAOD_2015_CMS_Open_Data_ttbar.root"))), 0
+	counted := File{file.Size, func(w io.Writer, offset, length int64) error {
+		fetches++
+		return file.Fetch(w, offset, length)
+	}}
+	if _, err := new(Reader).Locate(t.Context(), counted, []*api.Selection{api.NewSelection("Events", []string{"Jet_*"})}); err != nil || fetches > 4 {
+		t.Errorf("%d fetches, %v", fetches, err)
 	}
 }

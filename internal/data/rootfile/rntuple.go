@@ -199,7 +199,7 @@ func (c *cursor) field() (parent int64, name string) {
 
 // addRNTuple adds the first page of each field that holds a number or an array of them.
 func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
-	data, err := key.Bytes()
+	data, err := dataOf(file, key)
 	if err != nil {
 		return err
 	}
@@ -307,5 +307,5 @@ func unpack(file *riofs.File, seek, stored, length uint64) ([]byte, error) {
 		return nil, err
 	}
 	key.SetFile(file)
-	return key.Bytes()
+	return dataOf(file, &key)
 }

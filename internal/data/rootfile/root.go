@@ -60,7 +60,7 @@ func countKey(file *riofs.File, key *riofs.Key, tree string) (n int64, err error
 	if !isTree(*key) {
 		return 0, fmt.Errorf("%s is a %s, not a TTree or an RNTuple", tree, key.ClassName())
 	}
-	data, err := key.Bytes()
+	data, err := dataOf(file, key)
 	switch {
 	case err != nil:
 	case key.ClassName() == rntupleClass:
@@ -75,6 +75,14 @@ func countKey(file *riofs.File, key *riofs.Key, tree string) (n int64, err error
 		return 0, fmt.Errorf("cannot read %s: %w", tree, err)
 	}
 	return n, nil
+}
+
+// dataOf unpacks a key's data. groot takes that a little at a time, which would cost a round trip each, so it is first asked for whole.
+func dataOf(file *riofs.File, key *riofs.Key) ([]byte, error) {
+	if _, err := file.ReadAt(make([]byte, min(key.Nbytes(), maxRead+1)), key.SeekKey()); err != nil {
+		return nil, err
+	}
+	return key.Bytes()
 }
 
 // headed is a file with a header of our choosing.
