@@ -72,6 +72,11 @@ func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
 		} else if s.GetSkippedSteps() > 0 {
 			defer note(cmd, "Task %d leaves out %s.", s.GetTask(), counted(s.GetSkippedSteps(), "failed step"))
 		}
+		for _, line := range slices.Backward(s.DescribeKeeping()) {
+			if len(tasks) == 1 || s.Undelivered() {
+				defer note(cmd, "Task %d: %s.", s.GetTask(), printable(line))
+			}
+		}
 		if s.GetUnsaved() > 0 {
 			defer note(cmd, "Task %d has %s whose saves are not being kept: see `tess why %[1]d`.", s.GetTask(), counted(s.GetUnsaved(), "running job"))
 		}

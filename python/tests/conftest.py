@@ -47,7 +47,7 @@ def archive(tmp_path_factory):
 @contextlib.contextmanager
 def running(folder, archive):
     mounts = [f"--mount={path}" for path in {sys.prefix, sys.base_prefix}]
-    shape = ["--regions=1", "--pilots=2", "--slots=2", "--lease=6s"]
+    shape = ["--regions=1", "--pilots=2", "--slots=2", "--lease=6s", f"--destination=disk={folder}-disk"]
     subprocess.run(["tess", "up", f"--dir={folder}", f"--archive={archive}", *mounts, *shape, "--detach"], check=True)
     try:
         with pytest.MonkeyPatch.context() as patch:

@@ -77,6 +77,10 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 		lines.say("job %s will not run: %s", name, job.Reason)
 	case job.State == queue.Committed:
 		lines.say("job %s has committed", name)
+		where, err := svc.delivery.DescribeJob(r, chain, job)
+		if *lines = append(*lines, where...); err != nil {
+			return err
+		}
 		const few = 10
 		skipped := job.History.GetSkipped()
 		for i, o := range skipped {
@@ -146,6 +150,8 @@ func (svc *Service) whyTask(ctx context.Context, r pebble.Reader, chain queue.Ch
 		return err
 	}
 	lines.say("task %d is %s: %d of %d jobs have committed", s.GetTask(), s.GetState(), s.GetCommitted(), s.GetTotal())
+	svc.delivery.AddDelays(s)
+	*lines = append(*lines, s.DescribeKeeping()...)
 	if s.GetSkippedSteps() > 0 {
 		lines.say("--skip-failed has left out %d of its steps: `tess get` lists them in the manifest", s.GetSkippedSteps())
 	}

@@ -25,7 +25,7 @@ def run(*arguments: str, warn: str | None = None) -> str:
         )
     except FileNotFoundError:
         raise Error("the tess command is not on PATH") from None
-    notes = done.stderr.strip()
+    notes = re.sub(r"^note: its outputs go to .*\n", "", done.stderr, flags=re.MULTILINE).strip()  # which is no caveat
     if done.returncode != 0:
         kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
         complaint = re.split("^tess: ", notes, maxsplit=1, flags=re.MULTILINE)[-1]  # progress may come before it

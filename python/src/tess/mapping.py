@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, TypeVar, Unpack, cast
 
 from tess import parcel
-from tess.command import Error, UsageError
-from tess.task import Inputs, Needs, Options, Task, TaskFailed, merge, submit
+from tess.command import Error, UsageError, run
+from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, submit
 
 if TYPE_CHECKING:  # the rest come late, so that a program that only calls steps() needs neither numpy nor cloudpickle
     from tess.checking import Caller
@@ -184,6 +184,9 @@ def map(
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
     given |= {**options, "dataset": dataset, "software": software}
+    delivery = {name: given.pop(name, None) for name in ("deliver", "drop_copies")}  # is of the joined result
+    if any(delivery.values()):  # so that a refusal comes before any job runs
+        run("submit", "--dry-run", *flags(delivery), "--", "true")
     given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     given["columns"] = _hint(names)
@@ -201,9 +204,9 @@ def map(
         _classes[task.id], _callers[task.id] = contents.classes, caller
         for old in [known for known in _callers.values() if known.fork][:-MOST_FORKS]:
             old.release()
-    if "input_task" not in options and task.status()["total"] == 1:
+    if "input_task" not in options and not delivery["deliver"] and task.status()["total"] == 1:
         return MapTask(task.id)
-    needs = {name: options.get(name) for name in ("memory", "disk")}
+    needs = {name: options.get(name) for name in ("memory", "disk", "keep")} | delivery
     if "key" in options:
         needs["key"] = options["key"] + " reduce"
     return MapTask(task.id, merge(task, join, output=RESULT, **cast(Needs, needs)).id)

@@ -16,7 +16,7 @@ from tess.command import Error, Unavailable, UsageError, run
 Word: TypeAlias = str | os.PathLike[str]
 
 # What wait and get say after this, their report of success, is a caveat.
-SUCCESS = r"^(Task \d+ is done|Fetched ).*(\n  .*)*"
+SUCCESS = r"^(Task \d+ is done|Fetched |Exported ).*(\n  .*)*"
 
 
 class TaskFailed(Error):
@@ -74,6 +74,15 @@ class Task:
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest
 
+    def export(self, to: str, *, allow_equal_inputs: bool = False) -> None:
+        """Have the grid copy the outputs to "NAME:FOLDER", and return once all is there and checked."""
+        run("export", *flags({"allow_equal_inputs": allow_equal_inputs}), "--", str(self.final_id), to, warn=SUCCESS)
+
+    def keep(self, time: str) -> None:
+        """Put off the task's expiry, by a time such as "90d", or "forever"."""
+        for task in {self.id, self.final_id}:
+            run("keep", "--", str(task), time)
+
     def cancel(self) -> None:
         """Stop the task for good."""
         run("cancel", str(self.id))
@@ -115,6 +124,9 @@ class Needs(TypedDict, total=False):
     cvmfs: str | Sequence[str]
     text: str | Sequence[str]
     arch: str
+    deliver: str
+    drop_copies: bool
+    keep: str
 
 
 class Inputs(Needs, total=False):
