@@ -85,6 +85,8 @@ const (
 	DatasetsListDatasetsProcedure = "/tess.v1.Datasets/ListDatasets"
 	// DatasetsShowDatasetProcedure is the fully-qualified name of the Datasets's ShowDataset RPC.
 	DatasetsShowDatasetProcedure = "/tess.v1.Datasets/ShowDataset"
+	// DatasetsWarmDatasetProcedure is the fully-qualified name of the Datasets's WarmDataset RPC.
+	DatasetsWarmDatasetProcedure = "/tess.v1.Datasets/WarmDataset"
 	// DatasetsOpenProcedure is the fully-qualified name of the Datasets's Open RPC.
 	DatasetsOpenProcedure = "/tess.v1.Datasets/Open"
 	// CustodySetHashProcedure is the fully-qualified name of the Custody's SetHash RPC.
@@ -668,6 +670,8 @@ type DatasetsClient interface {
 	ForgetFiles(context.Context, *ForgetFilesRequest) (*ForgetFilesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
+	// WarmDataset asks that idle links bring a dataset to the caches. It does not wait for that.
+	WarmDataset(context.Context, *WarmDatasetRequest) (*Dataset, error)
 	// Open gives what is needed to read one file through a region's caches.
 	Open(context.Context, *OpenRequest) (*OpenResponse, error)
 }
@@ -725,6 +729,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(datasetsMethods.ByName("ShowDataset")),
 			connect.WithClientOptions(opts...),
 		),
+		warmDataset: connect.NewClient[WarmDatasetRequest, Dataset](
+			httpClient,
+			baseURL+DatasetsWarmDatasetProcedure,
+			connect.WithSchema(datasetsMethods.ByName("WarmDataset")),
+			connect.WithClientOptions(opts...),
+		),
 		open: connect.NewClient[OpenRequest, OpenResponse](
 			httpClient,
 			baseURL+DatasetsOpenProcedure,
@@ -743,6 +753,7 @@ type datasetsClient struct {
 	forgetFiles   *connect.Client[ForgetFilesRequest, ForgetFilesResponse]
 	listDatasets  *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
 	showDataset   *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
+	warmDataset   *connect.Client[WarmDatasetRequest, Dataset]
 	open          *connect.Client[OpenRequest, OpenResponse]
 }
 
@@ -809,6 +820,15 @@ func (c *datasetsClient) ShowDataset(ctx context.Context, req *ShowDatasetReques
 	return nil, err
 }
 
+// WarmDataset calls tess.v1.Datasets.WarmDataset.
+func (c *datasetsClient) WarmDataset(ctx context.Context, req *WarmDatasetRequest) (*Dataset, error) {
+	response, err := c.warmDataset.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Open calls tess.v1.Datasets.Open.
 func (c *datasetsClient) Open(ctx context.Context, req *OpenRequest) (*OpenResponse, error) {
 	response, err := c.open.CallUnary(ctx, connect.NewRequest(req))
@@ -831,6 +851,8 @@ type DatasetsHandler interface {
 	ForgetFiles(context.Context, *ForgetFilesRequest) (*ForgetFilesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
+	// WarmDataset asks that idle links bring a dataset to the caches. It does not wait for that.
+	WarmDataset(context.Context, *WarmDatasetRequest) (*Dataset, error)
 	// Open gives what is needed to read one file through a region's caches.
 	Open(context.Context, *OpenRequest) (*OpenResponse, error)
 }
@@ -884,6 +906,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(datasetsMethods.ByName("ShowDataset")),
 		connect.WithHandlerOptions(opts...),
 	)
+	datasetsWarmDatasetHandler := connect.NewUnaryHandlerSimple(
+		DatasetsWarmDatasetProcedure,
+		svc.WarmDataset,
+		connect.WithSchema(datasetsMethods.ByName("WarmDataset")),
+		connect.WithHandlerOptions(opts...),
+	)
 	datasetsOpenHandler := connect.NewUnaryHandlerSimple(
 		DatasetsOpenProcedure,
 		svc.Open,
@@ -906,6 +934,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 			datasetsListDatasetsHandler.ServeHTTP(w, r)
 		case DatasetsShowDatasetProcedure:
 			datasetsShowDatasetHandler.ServeHTTP(w, r)
+		case DatasetsWarmDatasetProcedure:
+			datasetsWarmDatasetHandler.ServeHTTP(w, r)
 		case DatasetsOpenProcedure:
 			datasetsOpenHandler.ServeHTTP(w, r)
 		default:
@@ -943,6 +973,10 @@ func (UnimplementedDatasetsHandler) ListDatasets(context.Context, *ListDatasetsR
 
 func (UnimplementedDatasetsHandler) ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ShowDataset is not implemented"))
+}
+
+func (UnimplementedDatasetsHandler) WarmDataset(context.Context, *WarmDatasetRequest) (*Dataset, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.WarmDataset is not implemented"))
 }
 
 func (UnimplementedDatasetsHandler) Open(context.Context, *OpenRequest) (*OpenResponse, error) {

@@ -3610,6 +3610,50 @@ func (x *Dataset) GetAliases() uint64 {
 	return 0
 }
 
+type WarmDatasetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME or NAME@VERSION
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmDatasetRequest) Reset() {
+	*x = WarmDatasetRequest{}
+	mi := &file_api_tasks_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmDatasetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmDatasetRequest) ProtoMessage() {}
+
+func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
+func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *WarmDatasetRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type RemoveDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME@VERSION, or NAME if it has one version
@@ -3620,7 +3664,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3676,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3689,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3671,7 +3715,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3683,7 +3727,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3696,7 +3740,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -3721,7 +3765,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3777,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3790,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -3801,7 +3845,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3813,7 +3857,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3826,7 +3870,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3853,7 +3897,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +3909,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +3922,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3905,7 +3949,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3917,7 +3961,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3930,7 +3974,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -3956,7 +4000,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3968,7 +4012,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3981,7 +4025,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -3999,7 +4043,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4011,7 +4055,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4024,7 +4068,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 type ListDatasetsResponse struct {
@@ -4036,7 +4080,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4048,7 +4092,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4061,7 +4105,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4082,7 +4126,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4094,7 +4138,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4107,7 +4151,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4143,7 +4187,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4155,7 +4199,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4168,7 +4212,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4210,7 +4254,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4222,7 +4266,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4235,7 +4279,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4269,7 +4313,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4325,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4338,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4323,7 +4367,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4335,7 +4379,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4392,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4388,7 +4432,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4400,7 +4444,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4413,7 +4457,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4432,7 +4476,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4488,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4501,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4476,7 +4520,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4532,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4545,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4520,7 +4564,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4576,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4589,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -4565,7 +4609,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4577,7 +4621,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4590,7 +4634,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -4615,7 +4659,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4627,7 +4671,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4640,7 +4684,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 type TombstonesRequest struct {
@@ -4653,7 +4697,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4665,7 +4709,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4678,7 +4722,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4705,7 +4749,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4761,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4774,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5102,7 +5146,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
 	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\x12\x18\n" +
-	"\aaliases\x18\a \x01(\x04R\aaliases\"<\n" +
+	"\aaliases\x18\a \x01(\x04R\aaliases\"(\n" +
+	"\x12WarmDatasetRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
 	"\x14RemoveDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
@@ -5197,7 +5243,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xb2\x04\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xf0\x04\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
@@ -5206,7 +5252,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12H\n" +
 	"\vForgetFiles\x12\x1b.tess.v1.ForgetFilesRequest\x1a\x1c.tess.v1.ForgetFilesResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
-	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
+	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x12<\n" +
+	"\vWarmDataset\x12\x1b.tess.v1.WarmDatasetRequest\x1a\x10.tess.v1.Dataset\x123\n" +
 	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\x8d\x02\n" +
 	"\aCustody\x12<\n" +
 	"\aSetHash\x12\x17.tess.v1.SetHashRequest\x1a\x18.tess.v1.SetHashResponse\x12E\n" +
@@ -5228,7 +5275,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 73)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -5272,125 +5319,126 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Visit)(nil),                // 39: tess.v1.Visit
 	(*AddDatasetRequest)(nil),    // 40: tess.v1.AddDatasetRequest
 	(*Dataset)(nil),              // 41: tess.v1.Dataset
-	(*RemoveDatasetRequest)(nil), // 42: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 43: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 44: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 45: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 46: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 47: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 48: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 49: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 50: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 51: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 52: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 53: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 54: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 55: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 56: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 57: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 58: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 59: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 60: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 61: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 62: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 63: tess.v1.TombstonesResponse
-	nil,                          // 64: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 65: tess.v1.JobSpec.EnvEntry
-	nil,                          // 66: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 67: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 68: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 69: tess.v1.Job.LabelsEntry
-	nil,                          // 70: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 71: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 72: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 73: tess.v1.Program
-	(*Needs)(nil),                // 74: tess.v1.Needs
-	(*Keeping)(nil),              // 75: tess.v1.Keeping
-	(*Stored)(nil),               // 76: tess.v1.Stored
-	(*Manifest)(nil),             // 77: tess.v1.Manifest
-	(*Node)(nil),                 // 78: tess.v1.Node
-	(*Binding)(nil),              // 79: tess.v1.Binding
-	(*Directory)(nil),            // 80: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 81: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 82: tess.v1.Expiry
-	(*AttemptID)(nil),            // 83: tess.v1.AttemptID
-	(Outcome)(0),                 // 84: tess.v1.Outcome
-	(*Usage)(nil),                // 85: tess.v1.Usage
-	(Cause)(0),                   // 86: tess.v1.Cause
-	(*File)(nil),                 // 87: tess.v1.File
-	(*Input)(nil),                // 88: tess.v1.Input
+	(*WarmDatasetRequest)(nil),   // 42: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 43: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 44: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 45: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 46: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 47: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 48: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 49: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 50: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 51: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 52: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 53: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 54: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 55: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 56: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 57: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 58: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 59: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 60: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 61: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 62: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 63: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 64: tess.v1.TombstonesResponse
+	nil,                          // 65: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 66: tess.v1.JobSpec.EnvEntry
+	nil,                          // 67: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 68: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 69: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 70: tess.v1.Job.LabelsEntry
+	nil,                          // 71: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 72: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 73: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 74: tess.v1.Program
+	(*Needs)(nil),                // 75: tess.v1.Needs
+	(*Keeping)(nil),              // 76: tess.v1.Keeping
+	(*Stored)(nil),               // 77: tess.v1.Stored
+	(*Manifest)(nil),             // 78: tess.v1.Manifest
+	(*Node)(nil),                 // 79: tess.v1.Node
+	(*Binding)(nil),              // 80: tess.v1.Binding
+	(*Directory)(nil),            // 81: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 82: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 83: tess.v1.Expiry
+	(*AttemptID)(nil),            // 84: tess.v1.AttemptID
+	(Outcome)(0),                 // 85: tess.v1.Outcome
+	(*Usage)(nil),                // 86: tess.v1.Usage
+	(Cause)(0),                   // 87: tess.v1.Cause
+	(*File)(nil),                 // 88: tess.v1.File
+	(*Input)(nil),                // 89: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	73, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	74, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	74, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	75, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	75, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
-	74, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	64, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	65, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	76, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	77, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	78, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	76, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	75, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	65, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	66, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	77, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	78, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	79, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 16: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	66, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	79, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	74, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	67, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	80, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	75, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 20: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 21: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	67, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	75, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	79, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	80, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	81, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	82, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	68, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	76, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	80, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	81, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	82, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	83, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	17, // 28: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 29: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	78, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	68, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	79, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	69, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 32: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	69, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	70, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	29, // 34: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	83, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	84, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	85, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	76, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	86, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	84, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	85, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	86, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	77, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	87, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	17, // 40: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 41: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 42: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	78, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	79, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 44: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	28, // 45: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	29, // 46: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	27, // 47: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	74, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	75, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 49: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	36, // 50: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	39, // 51: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	83, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	87, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	84, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	88, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 54: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	87, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	87, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	70, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	87, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	87, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	88, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	88, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	71, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	88, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	88, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
 	41, // 60: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	41, // 61: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	71, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	87, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	88, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	80, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	72, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	83, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	83, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	60, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	72, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	88, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	89, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	81, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	73, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	84, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	84, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	61, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
 	4,  // 70: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
 	6,  // 71: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
 	8,  // 72: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
@@ -5407,46 +5455,48 @@ var file_api_tasks_proto_depIdxs = []int32{
 	34, // 83: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
 	37, // 84: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
 	40, // 85: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	42, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45, // 87: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	43, // 88: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	47, // 89: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	49, // 90: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	51, // 91: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	53, // 92: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	55, // 93: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	62, // 94: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	59, // 95: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	57, // 96: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 97: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 98: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 99: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 100: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 101: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 102: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 103: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 104: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 105: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 106: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 107: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	31, // 108: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	33, // 109: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	35, // 110: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	38, // 111: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	41, // 112: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	41, // 113: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	46, // 114: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	44, // 115: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	48, // 116: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	50, // 117: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	52, // 118: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	54, // 119: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	56, // 120: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	63, // 121: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	61, // 122: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	58, // 123: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	97, // [97:124] is the sub-list for method output_type
-	70, // [70:97] is the sub-list for method input_type
+	43, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46, // 87: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	44, // 88: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	48, // 89: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	50, // 90: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	52, // 91: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	42, // 92: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	54, // 93: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	56, // 94: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	63, // 95: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	60, // 96: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	58, // 97: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 98: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 99: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 100: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 101: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 102: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 103: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 104: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 105: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 106: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 107: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 108: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	31, // 109: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	33, // 110: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	35, // 111: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	38, // 112: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	41, // 113: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	41, // 114: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	47, // 115: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	45, // 116: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	49, // 117: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	51, // 118: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	53, // 119: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	41, // 120: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	55, // 121: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	57, // 122: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	64, // 123: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	62, // 124: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	59, // 125: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	98, // [98:126] is the sub-list for method output_type
+	70, // [70:98] is the sub-list for method input_type
 	70, // [70:70] is the sub-list for extension type_name
 	70, // [70:70] is the sub-list for extension extendee
 	0,  // [0:70] is the sub-list for field type_name
@@ -5472,7 +5522,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   73,
+			NumMessages:   74,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

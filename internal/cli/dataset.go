@@ -18,7 +18,7 @@ import (
 
 func newDatasetCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "dataset", Short: "Add, list, show and remove datasets"}
-	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand(), newDatasetRemoveCommand())
+	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand(), newDatasetWarmCommand(), newDatasetRemoveCommand())
 	return cmd
 }
 

@@ -83,6 +83,7 @@ func (w *world) lead() {
 			}
 		}
 	}
+	recallUse(w)
 	for _, listed := range w.Pilots {
 		p := w.pilots[listed.Name]
 		if p.id == 0 {

@@ -177,6 +177,7 @@ func (w *world) commit(j *job, r *region) {
 
 func (w *world) taskEnded(t *task) {
 	t.endedS = w.now
+	tellUse(w, t)
 	if w.Jobs[t.Jobs[0]].Tag != scenario.TagSmall || t.SubmitS < w.ScoredFromS {
 		return
 	}

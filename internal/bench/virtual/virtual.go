@@ -108,6 +108,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		return nil, err
 	}
 	w.warmCaches()
+	eachNewDataset(w, w.at)
 	moves := s.Timeline()
 	if o.First != "" {
 		if w.byName[o.First] == nil {

@@ -91,6 +91,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	case c.GetVersion() == version && c.GetGone() != nil:
 		markGone(tx, c.GetGone())
+	case c.GetVersion() == version && c.GetWarm() != "":
+		result.Dataset, result.Err = askWarm(tx, now, c.GetWarm())
 	case c.GetVersion() == version && c.GetForget() != nil:
 		result.More = forget(tx, c.GetForget().GetObjects())
 	default:
@@ -273,6 +275,19 @@ func Remove(tx *record.Txn, h *Header, key string) {
 	h.Removed, h.RemovalKey = true, key
 	tx.Put(versionKey(h.GetDataset().GetName(), h.GetDataset().GetVersion()), h)
 	h.dropFiles(tx)
+}
+
+func askWarm(tx *record.Txn, now time.Time, ref string) (*api.Dataset, error) {
+	h, err := Find(tx.Batch, ref)
+	if err != nil {
+		if !errors.Is(err, record.ErrNotFound) {
+			tx.Check(err)
+		}
+		return nil, err
+	}
+	h.WarmAskedMs = now.UnixMilli()
+	tx.Put(versionKey(h.GetDataset().GetName(), h.GetDataset().GetVersion()), h)
+	return h.GetDataset(), nil
 }
 
 func (h *Header) dropFiles(tx *record.Txn) {

@@ -36,6 +36,7 @@ type Command struct {
 	//	*Command_ProvenAppend
 	//	*Command_Aliases
 	//	*Command_Gone
+	//	*Command_Warm
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -148,6 +149,15 @@ func (x *Command) GetGone() *Gone {
 	return nil
 }
 
+func (x *Command) GetWarm() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Warm); ok {
+			return x.Warm
+		}
+	}
+	return ""
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -180,6 +190,10 @@ type Command_Gone struct {
 	Gone *Gone `protobuf:"bytes,8,opt,name=gone,proto3,oneof"`
 }
 
+type Command_Warm struct {
+	Warm string `protobuf:"bytes,20,opt,name=warm,proto3,oneof"` // a user expects to read this dataset soon
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
@@ -193,6 +207,8 @@ func (*Command_ProvenAppend) isCommand_Kind() {}
 func (*Command_Aliases) isCommand_Kind() {}
 
 func (*Command_Gone) isCommand_Kind() {}
+
+func (*Command_Warm) isCommand_Kind() {}
 
 // Gone is an admin's word that an origin no longer has some paths of the archive.
 type Gone struct {
@@ -624,6 +640,7 @@ type Header struct {
 	LastName      string                 `protobuf:"bytes,4,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
 	Removed       bool                   `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"` // the header stays, so that its version is not used again
 	RemovalKey    string                 `protobuf:"bytes,6,opt,name=removal_key,json=removalKey,proto3" json:"removal_key,omitempty"`
+	WarmAskedMs   int64                  `protobuf:"varint,20,opt,name=warm_asked_ms,json=warmAskedMs,proto3" json:"warm_asked_ms,omitempty"` // when a user last asked to have it warm
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -698,6 +715,13 @@ func (x *Header) GetRemovalKey() string {
 		return x.RemovalKey
 	}
 	return ""
+}
+
+func (x *Header) GetWarmAskedMs() int64 {
+	if x != nil {
+		return x.WarmAskedMs
+	}
+	return 0
 }
 
 // Place lists the entries that a path may mean, oldest first.
@@ -986,7 +1010,7 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xa9\x03\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xbf\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
@@ -995,7 +1019,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forget\x12>\n" +
 	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
 	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliases\x12+\n" +
-	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04goneB\x06\n" +
+	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04gone\x12\x14\n" +
+	"\x04warm\x18\x14 \x01(\tH\x00R\x04warmB\x06\n" +
 	"\x04kind\"4\n" +
 	"\x04Gone\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
@@ -1035,7 +1060,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x01\n" +
 	"\x06Header\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\adataset\x18\x02 \x01(\v2\x10.tess.v1.DatasetR\adataset\x12)\n" +
@@ -1043,7 +1068,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\tlast_name\x18\x04 \x01(\tR\blastName\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
 	"\vremoval_key\x18\x06 \x01(\tR\n" +
-	"removalKey\"L\n" +
+	"removalKey\x12\"\n" +
+	"\rwarm_asked_ms\x18\x14 \x01(\x03R\vwarmAskedMs\"L\n" +
 	"\x05Place\x12C\n" +
 	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xbe\x03\n" +
 	"\fRegistration\x12\x12\n" +
@@ -1145,6 +1171,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_ProvenAppend)(nil),
 		(*Command_Aliases)(nil),
 		(*Command_Gone)(nil),
+		(*Command_Warm)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

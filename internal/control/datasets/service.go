@@ -30,6 +30,8 @@ type Config struct {
 type Live interface {
 	// WarmBytes says how much of the files each region holds.
 	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
+	// Foresee has the planner look at the catalogue soon.
+	Foresee()
 }
 
 // A Service serves datasets to users, and the origins' questions about each other's copies.

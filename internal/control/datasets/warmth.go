@@ -3,7 +3,12 @@ package datasets
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
 
@@ -53,4 +58,18 @@ func PickRegion(directory *api.Directory, region string) (string, error) {
 		return "", record.Refuse(record.ErrTooEarly, "there is no cache to read through: see `tess grid`")
 	}
 	return caches[0].GetRegion(), nil
+}
+
+// WarmDataset implements api.DatasetsHandler.
+func (svc *Service) WarmDataset(ctx context.Context, req *api.WarmDatasetRequest) (*api.Dataset, error) {
+	if !svc.Front.Known(queue.Nights) {
+		return nil, frontend.ErrUpgrading
+	}
+	h, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (*catalog.Header, error) { return Find(ctx, r, req.GetName()) })
+	if err != nil {
+		return nil, err
+	}
+	defer svc.Live.Foresee() // the request may be logged even if the caller has gone
+	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Warm{Warm: h.Ref()}})
+	return result.Dataset, err
 }

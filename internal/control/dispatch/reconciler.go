@@ -19,13 +19,14 @@ import (
 // their attempts. Its parts have the rest, and each its own side of the scheduler.
 type reconciler struct {
 	*generation
-	sched   fleetScheduler
-	backlog *backlog
-	caches  *caches
-	pins    *pins
-	sites   *sites
-	health  *health.Grid
-	rations rations
+	sched     fleetScheduler
+	backlog   *backlog
+	caches    *caches
+	pins      *pins
+	sites     *sites
+	health    *health.Grid
+	foresight *foresight
+	rations   rations
 
 	attempts  map[schedule.AttemptID]*attempt
 	orphans   map[schedule.JobID]*attempt // live in the log, but offered to other pilots
@@ -69,6 +70,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}
 	s, err := schedule.New(g.scheduleConfig(), source{r.backlog, r.caches})
 	r.sched, r.sites.sched, r.backlog.sched, r.pins.sched, r.caches.sched = s, s, s, s, s
+	r.foresight = &foresight{generation: g, sched: s.Ahead(), nudged: make(chan struct{}, 1)}
 	return r, err
 }
 
@@ -106,6 +108,7 @@ func (s *Service) oneAtATime(ctx context.Context) (done func()) {
 
 func (r *reconciler) run() error {
 	go r.awaitBatches()
+	go r.foresight.run()
 	defer close(r.inFlight)
 	r.post(r.backlog.recallUsage)
 	timer := time.NewTimer(0)

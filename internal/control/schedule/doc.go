@@ -8,6 +8,7 @@
 // This package keeps the window of waiting jobs, takes events, and calls the packages below it. Each imports only those after it:
 //
 //	racing      stragglers, and better machines for them
+//	ahead       what idle links copy before jobs ask for it
 //	preemption  running jobs that give way or give up steps
 //	matching    which job a slot gets, and how much of it
 //	staging     which bytes cross each link, and what caches keep

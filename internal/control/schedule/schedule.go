@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/control/schedule/ahead"
 	"example.org/tess/internal/control/schedule/matching"
 	"example.org/tess/internal/control/schedule/preemption"
 	"example.org/tess/internal/control/schedule/racing"
@@ -21,6 +22,7 @@ func Policies() []string { return []string{Planned, WarmFirst, Blind} }
 type Scheduler struct {
 	state     *state.Grid
 	stager    *staging.Stager
+	ahead     *ahead.Planner
 	matcher   *matching.Matcher
 	preempter *preemption.Preempter
 	steward   *racing.Steward
@@ -45,6 +47,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{},
 	}
 	s.stager = staging.New(s.state)
+	s.ahead = ahead.New(s.stager)
 	s.matcher = matching.New(s.stager)
 	s.preempter = preemption.New(s.matcher)
 	s.steward = racing.New(s.matcher)
@@ -98,7 +101,7 @@ const reviewsPerLease = 12
 // Due returns the time by which Advance and Match should be called even if nothing happens.
 func (s *Scheduler) Due() float64 {
 	due := s.review
-	if s.sweepSize() > 0 {
+	if s.sweepSize() > 0 || s.ahead.Busy() {
 		due = min(due, s.state.Now+leastPeriod/5)
 	}
 	for _, h := range s.homing[:min(len(s.homing), 1)] {
@@ -147,7 +150,10 @@ func (s *Scheduler) Plan() (orders []Orders, more bool) {
 	s.rebalanceIfChanged()
 	more = s.stager.CatchUp(sliceSize)
 	more = s.advanceSweep() || more
-	orders = s.stager.Stage()
+	orders = s.stager.Stage(s.ahead.Plan)
 	stirred := slices.ContainsFunc(s.state.Regions, func(r *state.Region) bool { return r.Stirred != [state.Tiers]bool{} })
 	return orders, more || stirred || len(s.sweep.runs) > 0
 }
+
+// Ahead is the part that is told of past use, new datasets and users' requests, for idle links to go by.
+func (s *Scheduler) Ahead() *ahead.Planner { return s.ahead }

@@ -32,8 +32,7 @@ type Live interface {
 	AddUsage(ctx context.Context, running []*api.Attempt)
 	// Unsaved counts the tasks' running attempts whose saves are not being kept, and names the job of one.
 	Unsaved(tasks []uint64) (attempts, job uint32)
-	// WarmBytes says how much of the files each region holds.
-	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
+	datasets.Live
 }
 
 // Config names the parts that a service works with.

@@ -18,7 +18,7 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 		if copies == 0 || copies == 1 && held.Covers(nil) {
 			rank = spec.Ordinary
 		}
-		if f.Staged && f.Reads == 1 && len(f.Readers) == 0 {
+		if len(f.Readers) == 0 && dispensable(f, r) {
 			rank = spec.ScannedOnce
 		}
 		for i := 0; i < len(f.Readers) && rank < spec.NeededSoon; i += f.Sample() {

@@ -18,9 +18,10 @@ func (p *Stager) lookahead(r *state.Region) float64 {
 }
 
 // Stage keeps each link full, and returns the orders that have gathered.
-func (p *Stager) Stage() (orders []spec.Orders) {
+func (p *Stager) Stage(then func()) (orders []spec.Orders) {
 	if p.Now == p.metered || p.Now >= p.metered+stagePeriod {
 		p.fillLinks()
+		then()
 	}
 	for _, r := range p.Regions {
 		if o := r.Orders; p.Planned() && len(o.Stage)+len(o.Unstage)+len(o.Ranks) > 0 {

@@ -29,6 +29,7 @@ type File struct {
 	Density                   float32 // waiting core-seconds per byte
 	Stamp                     uint32
 	Reads                     uint8 // jobs that have started on it, up to two
+	Expected                  bool  // it is likely to be read, whether or not a job waits for it
 	Staged                    bool
 	Active, Hurried, Unranked bool
 }
@@ -37,7 +38,8 @@ type File struct {
 type Holding struct {
 	Cache *Cache
 	Blocks
-	Rank spec.Rank // as the cache was last told
+	Rank    spec.Rank // as the cache was last told
+	Surplus bool      // other copies are likely to be of more use
 }
 
 // Reader and input point at each other, so that a job leaves a popular file's list in constant time.

@@ -23,6 +23,7 @@ type link struct {
 	RestUntil float64     // it had nothing to order, and does not look again before this
 	WatchAt   float64     // when those are next looked at
 	Ordered   int64       // bytes still to come, of those that are moving
+	Ahead     int64       // and of those that no job has asked for
 	Paths     []Path      // by source
 	Rounds    int         // of the sweep that have ended since it has had slots to stage for
 	Drawing   float64     // the value of its latest order
@@ -106,7 +107,7 @@ func (r *Region) Backlog() (bytes int64) {
 func (s *Grid) Meter(r *Region, bytes int64) {
 	dt := s.Now - r.metered
 	r.metered = s.Now
-	if r.Ordered == 0 && r.Backlog() == 0 {
+	if r.Ordered+r.Ahead == 0 && r.Backlog() == 0 {
 		dt = 0
 	}
 	memory := max(s.Config.Lease/10, 3)
