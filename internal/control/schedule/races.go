@@ -62,6 +62,7 @@ func (s *Scheduler) race(v *state.Run, spec Job) []Race {
 	if p == nil {
 		return nil
 	}
+	s.steward.Started(v, j, p)
 	s.start(j, p, s.state.Now)
 	s.races.pair(v, s.runs[j.ID])
 	return []Race{{Binding: Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}, Of: v.Job.ID}}

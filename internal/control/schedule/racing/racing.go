@@ -2,8 +2,6 @@
 package racing
 
 import (
-	"slices"
-
 	"example.org/tess/internal/control/schedule/matching"
 	"example.org/tess/internal/control/schedule/state"
 )
@@ -11,11 +9,12 @@ import (
 // A Steward watches for stragglers.
 type Steward struct {
 	*state.Grid
-	matcher *matching.Matcher
+	matcher  *matching.Matcher
+	fetching map[*state.Region]float64 // until when a racer is expected to use each link
 }
 
 // New returns a steward that leaves to a matcher every slot that it can use.
-func New(m *matching.Matcher) *Steward { return &Steward{m.Grid, m} }
+func New(m *matching.Matcher) *Steward { return &Steward{m.Grid, m, map[*state.Region]float64{}} }
 
 // A Remedy is what would make a run end sooner.
 type Remedy int
@@ -70,7 +69,7 @@ func (s *Steward) pays(p state.Prospect, takes float64) bool {
 	return p.Left > s.Weights.Sooner*takes+LeastGainLeases*s.Config.Lease
 }
 
-// hostFor looks for a machine that would do so much work in time to pay, in v's region and in those that hold the inputs that v has left.
+// hostFor looks for a machine that would do so much work in time to pay, with v's inputs. If near is set, they must be in v's region.
 func (s *Steward) hostFor(v *state.Run, j *state.Job, p state.Prospect, work float64, near bool) (best *state.Pilot) {
 	const fastest = 1.5
 	if !s.pays(p, work/fastest) || j.Task.Owner.Capped {
@@ -81,31 +80,61 @@ func (s *Steward) hostFor(v *state.Run, j *state.Job, p state.Prospect, work flo
 		if r.Cores == r.Busy || r != home && (near || r.Tight()) {
 			continue
 		}
-		ready := holdsRest(r, j, v.Step)
-		if !ready && (near || r != home) {
+		lack := lacking(j, r, v.Step)
+		if lack > 0 && (near || r != home && !s.mayFetch(r, lack)) {
 			continue
 		}
-		pl := s.fastestIdle(j, r, v.Pilot)
-		if pl == nil {
-			continue
-		}
-		takes := work / s.Speeds.Speed(pl)
-		if r == home && (!ready || pl.Machine.Site == v.Pilot.Machine.Site) { // it would wait behind the same link
-			takes += p.Waits
-		} else if r == home { // or perhaps for the same caches
-			takes += p.Waits / 2
-		}
-		if takes < soonest && s.pays(p, takes) {
-			best, soonest = pl, takes
+		if pl := s.fastestIdle(j, r, v.Pilot); pl != nil {
+			takes := work/s.Speeds.Speed(pl) + p.Waits*sharedWait(v, pl)
+			if r != home {
+				takes += lack / r.Rate()
+			}
+			if takes < soonest && s.pays(p, takes) {
+				best, soonest = pl, takes
+			}
 		}
 	}
 	return best
 }
 
-func holdsRest(r *state.Region, j *state.Job, step uint32) bool {
-	return !slices.ContainsFunc(j.Inputs, func(in state.Input) bool {
-		return (j.All <= 1 || in.End > step) && !in.File.HeldIn(r, j.Columns)
-	})
+// sharedWait is the part of v's wait for its inputs that an attempt on p is expected to have too.
+func sharedWait(v *state.Run, p *state.Pilot) float64 {
+	home := v.Pilot.Shape.Region
+	fetches := lacking(v.Job, home, v.Step) > 0
+	switch r := p.Shape.Region; {
+	case r == home && (fetches || p.Machine.Site == v.Pilot.Machine.Site): // behind the same link
+		return 1
+	case r == home: // perhaps for the same caches
+		return 0.5
+	case fetches && lacking(v.Job, r, v.Step) > 0 && home.Rate() < home.Top()/2: // for the same source
+		return 1
+	}
+	return 0
+}
+
+// lacking is about how many bytes r would have to fetch for j's steps from one on.
+func lacking(j *state.Job, r *state.Region, step uint32) (bytes float64) {
+	for _, in := range j.Inputs {
+		if (j.All <= 1 || in.End > step) && !in.File.HeldIn(r, j.Columns) {
+			bytes += float64(in.File.Size)
+		}
+	}
+	if t := j.Task; t.Streams && t.Appetite.Of > 0 {
+		bytes *= min(2*(t.Appetite.Read+1)/t.Appetite.Of, 1)
+	}
+	return bytes
+}
+
+// mayFetch reports whether a racer may fetch so many bytes into r as it runs. Nothing else must want the link.
+func (s *Steward) mayFetch(r *state.Region, bytes float64) bool {
+	return r.Ordered == 0 && r.Marginal == 0 && r.MissLoad < 1 && r.Backlog() == 0 && s.Now >= s.fetching[r] && bytes < float64(r.Space)/8
+}
+
+// Started takes word that j races v on p.
+func (s *Steward) Started(v *state.Run, j *state.Job, p *state.Pilot) {
+	if r := p.Shape.Region; r != v.Pilot.Shape.Region {
+		s.fetching[r] = max(s.fetching[r], s.Now+lacking(j, r, v.Step)/r.Rate())
+	}
 }
 
 // sampled bounds the pilots of one offer that a search looks at.

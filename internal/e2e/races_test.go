@@ -1,0 +1,128 @@
+package e2e
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// What users can see of races.
+const (
+	sawRacerWin  = "racer won a whole job"
+	sawStepsWin  = "racer won a job's last step"
+	sawRacerLose = "racer lost"
+	sawRaceTold  = "race explained"
+)
+
+func TestPromisesHoldForRacesWhileNodesFail(t *testing.T) {
+	var stories []func(*physicist)
+	for i := range 4 {
+		stories = append(stories, func(u *physicist) { u.straggles(1+i%2*2, i > 1) })
+	}
+	shape := trialShape()
+	shape.Slots = 12
+	sights := []string{sawRacerWin, sawStepsWin, sawRacerLose, sawRaceTold}
+	trial{grid: gridtest.Start(t, shape), stories: stories, sights: sights}.run(t, func(n *nemesis, goOn func() bool) {
+		for ; goOn(); time.Sleep(n.while(4)) { // a straggler must outlast six leases to be raced
+			if n.rand.IntN(3) == 0 {
+				n.strikePieces()
+			} else {
+				n.strike()
+			}
+		}
+	})
+}
+
+// stragglerScript marks each run of a step in its output and its log. In the first three jobs the last step is slow:
+// for every other attempt, for about as long as it takes to be raced, and always.
+const stragglerScript = `line="$1 run=$(cat /proc/sys/kernel/random/uuid)"
+echo $line
+case $1.$TESS_JOB.$((TESS_ATTEMPT %% 2)) in %[1]d.0.1) sleep 25;; %[1]d.1.1) sleep 12.%[2]d;; %[1]d.2.*) sleep $((TESS_ATTEMPT < 4 ? 15 : 0));; esac
+sleep 0.2; echo $line >o`
+
+// straggles: whoever wins a race, each step counts once, from one run, and nobody pays a try. So it is if the user meddles with the race.
+func (u *physicist) straggles(steps int, meddles bool) {
+	u.Write(u.Work, "step.sh", fmt.Appendf(nil, stragglerScript, steps-1, u.rand.IntN(10)))
+	args := []string{"--", "sh", "step.sh", "0"}
+	if steps > 1 {
+		args = []string{"--slices", fmt.Sprint(steps), "--merge", joinOnce, "--", "sh", "step.sh", "{slice}"}
+	}
+	task := u.start("submit", append([]string{"--dataset", "events", "--files-per-job", "1", "--send", "step.sh", "--output", "o"}, args...)...)
+	if raced := u.awaitRace(task); raced != "" && meddles {
+		u.meddleWithRace(task, raced)
+	} else if raced != "" && strings.Contains(u.do("why", raced), " races attempt ") && strings.Contains(u.do("jobs", task), " races ") && strings.Contains(u.do("show", raced), "raced attempt ") {
+		u.record.see(sawRaceTold)
+	}
+	u.finish(task)
+
+	got, _ := u.fetch(task)
+	want := map[string]string{}
+	for i, job := range u.jobs(task) {
+		marks := append(regexp.MustCompile(`run=\S+`).FindAllString(got[fmt.Sprint(i, "/o")], -1), make([]string, steps)...)
+		var lines string
+		for step := range steps {
+			lines += fmt.Sprintln(step, marks[step])
+		}
+		if want[fmt.Sprint(i, "/stdout")] = lines; steps > 1 {
+			lines = "begin\n" + lines + "end\n"
+		}
+		want[fmt.Sprint(i, "/o")] = lines
+		u.noteRaces(task, job, steps)
+	}
+	u.compare(task, maps.Clone(got), want)
+	u.results[task] = want
+}
+
+// awaitRace returns the last of a task's jobs that are being raced, as soon as any is, or nothing if the task ends first.
+func (u *physicist) awaitRace(task string) string {
+	for ; !u.t.Failed(); time.Sleep(100 * time.Millisecond) {
+		jobs := u.jobs(task)
+		for _, job := range slices.Backward(jobs) {
+			if slices.ContainsFunc(job.GetAttempts(), job.Races) {
+				return fmt.Sprint(task, ".", job.GetJob())
+			}
+		}
+		if !slices.ContainsFunc(jobs, func(j *api.Job) bool { return j.GetState() == client.Queued || j.GetState() == client.Running }) {
+			break
+		}
+	}
+	return ""
+}
+
+func (u *physicist) meddleWithRace(task, raced string) {
+	action := []string{"hold", "cancel"}[u.rand.IntN(2)]
+	u.do(action, task)
+	jobs := u.jobs(task)
+	if slices.ContainsFunc(jobs, func(j *api.Job) bool { return len(outcomes(j, api.Outcome_OUTCOME_UNSPECIFIED)) > 0 }) {
+		u.failf("after a %s during the race of %s, the jobs are %v", action, raced, jobs)
+	}
+	if action == "hold" {
+		u.do("release", task)
+	} else if slices.ContainsFunc(jobs, func(j *api.Job) bool { return j.GetState() == client.Cancelled }) {
+		u.tasks[u.do("retry", task, "--cancelled")] = true
+	}
+}
+
+func (u *physicist) noteRaces(task string, job *api.Job, steps int) {
+	for _, a := range job.GetAttempts() {
+		switch won := a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED || a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE; {
+		case a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED:
+			u.failf("job %s.%d has committed, and an attempt still runs: %v", task, job.GetJob(), job.GetAttempts())
+		case a.GetRaces() == 0:
+		case won && steps > 1:
+			u.record.see(sawStepsWin)
+		case won:
+			u.record.see(sawRacerWin)
+		case a.GetOutlived():
+			u.record.see(sawRacerLose)
+		}
+	}
+}
