@@ -38,6 +38,16 @@ func (d *Directory) Region(name string) *Region {
 	return nil
 }
 
+// Budget returns the one that a site's factories share, or nil.
+func (d *Directory) Budget(site string) *Budget {
+	for _, b := range d.GetLayout().GetBudgets() {
+		if slices.Contains(b.GetSites(), site) {
+			return b
+		}
+	}
+	return nil
+}
+
 // SharedLink returns the one that a region is behind, or nil.
 func (d *Directory) SharedLink(region string) *SharedLink {
 	for _, l := range d.GetLayout().GetSharedLinks() {

@@ -32,6 +32,7 @@ type OfferRequest struct {
 	CycleS        float64                `protobuf:"fixed64,5,opt,name=cycle_s,json=cycleS,proto3" json:"cycle_s,omitempty"`
 	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`            // why the site is failing, for `tess grid`
 	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"` // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
+	Holding       *Holding               `protobuf:"bytes,8,opt,name=holding,proto3" json:"holding,omitempty"`            // unset before release 0.7
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -115,23 +116,108 @@ func (x *OfferRequest) GetIdleS() float64 {
 	return 0
 }
 
+func (x *OfferRequest) GetHolding() *Holding {
+	if x != nil {
+		return x.Holding
+	}
+	return nil
+}
+
+// Holding is what a factory takes of a budget that it shares with others.
+type Holding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cores         uint32                 `protobuf:"varint,1,opt,name=cores,proto3" json:"cores,omitempty"`                           // of its pilots in any state
+	PerHour       float64                `protobuf:"fixed64,2,opt,name=per_hour,json=perHour,proto3" json:"per_hour,omitempty"`       // what those cost
+	Coming        uint32                 `protobuf:"varint,3,opt,name=coming,proto3" json:"coming,omitempty"`                         // of lendable, the pilots that it has asked for already
+	Startable     uint32                 `protobuf:"varint,4,opt,name=startable,proto3" json:"startable,omitempty"`                   // how many more it could ask for in this cycle
+	PilotHour     float64                `protobuf:"fixed64,5,opt,name=pilot_hour,json=pilotHour,proto3" json:"pilot_hour,omitempty"` // what each of those would cost
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holding) Reset() {
+	*x = Holding{}
+	mi := &file_api_factory_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holding) ProtoMessage() {}
+
+func (x *Holding) ProtoReflect() protoreflect.Message {
+	mi := &file_api_factory_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holding.ProtoReflect.Descriptor instead.
+func (*Holding) Descriptor() ([]byte, []int) {
+	return file_api_factory_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Holding) GetCores() uint32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Holding) GetPerHour() float64 {
+	if x != nil {
+		return x.PerHour
+	}
+	return 0
+}
+
+func (x *Holding) GetComing() uint32 {
+	if x != nil {
+		return x.Coming
+	}
+	return 0
+}
+
+func (x *Holding) GetStartable() uint32 {
+	if x != nil {
+		return x.Startable
+	}
+	return 0
+}
+
+func (x *Holding) GetPilotHour() float64 {
+	if x != nil {
+		return x.PilotHour
+	}
+	return 0
+}
+
 type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pilots beyond those connected that would find work now: queued jobs that fit one and are ready in the
 	// region, less what idle pilots will take, shared among the factories that could run them. At most lendable.
 	Wanted        uint32   `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`                 // the factory's pilots that hold a lease
-	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                           // those that joined and no longer hold one; each is named at least once
-	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                     // the most memory and disk, and all the tags, of those heard lately; unset if there are none
-	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`              // the leader is new, and pilots that it has not heard may still hold a lease
-	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
+	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`                      // the factory's pilots that hold a lease
+	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                                // those that joined and no longer hold one; each is named at least once
+	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                          // the most memory and disk, and all the tags, of those heard lately; unset if there are none
+	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                   // the leader is new, and pilots that it has not heard may still hold a lease
+	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"`      // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
+	MayStart      *uint32  `protobuf:"varint,7,opt,name=may_start,json=mayStart,proto3,oneof" json:"may_start,omitempty"` // set if its site shares a budget: the most that it may ask for before its next offer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
 	*x = OfferResponse{}
-	mi := &file_api_factory_proto_msgTypes[1]
+	mi := &file_api_factory_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -143,7 +229,7 @@ func (x *OfferResponse) String() string {
 func (*OfferResponse) ProtoMessage() {}
 
 func (x *OfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_factory_proto_msgTypes[1]
+	mi := &file_api_factory_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -156,7 +242,7 @@ func (x *OfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferResponse.ProtoReflect.Descriptor instead.
 func (*OfferResponse) Descriptor() ([]byte, []int) {
-	return file_api_factory_proto_rawDescGZIP(), []int{1}
+	return file_api_factory_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OfferResponse) GetWanted() uint32 {
@@ -201,11 +287,18 @@ func (x *OfferResponse) GetLongestS() float64 {
 	return 0
 }
 
+func (x *OfferResponse) GetMayStart() uint32 {
+	if x != nil && x.MayStart != nil {
+		return *x.MayStart
+	}
+	return 0
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xd1\x01\n" +
+	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xfd\x01\n" +
 	"\fOfferRequest\x12\x18\n" +
 	"\afactory\x18\x01 \x01(\tR\afactory\x12*\n" +
 	"\amachine\x18\x02 \x01(\v2\x10.tess.v1.MachineR\amachine\x12\x15\n" +
@@ -213,7 +306,15 @@ const file_api_factory_proto_rawDesc = "" +
 	"\blendable\x18\x04 \x01(\rR\blendable\x12\x17\n" +
 	"\acycle_s\x18\x05 \x01(\x01R\x06cycleS\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
-	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\xc2\x01\n" +
+	"\x06idle_s\x18\a \x01(\x01R\x05idleS\x12*\n" +
+	"\aholding\x18\b \x01(\v2\x10.tess.v1.HoldingR\aholding\"\x8f\x01\n" +
+	"\aHolding\x12\x14\n" +
+	"\x05cores\x18\x01 \x01(\rR\x05cores\x12\x19\n" +
+	"\bper_hour\x18\x02 \x01(\x01R\aperHour\x12\x16\n" +
+	"\x06coming\x18\x03 \x01(\rR\x06coming\x12\x1c\n" +
+	"\tstartable\x18\x04 \x01(\rR\tstartable\x12\x1d\n" +
+	"\n" +
+	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\xf2\x01\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
@@ -222,7 +323,10 @@ const file_api_factory_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1b\n" +
-	"\tlongest_s\x18\x06 \x01(\x01R\blongestS2@\n" +
+	"\tlongest_s\x18\x06 \x01(\x01R\blongestS\x12 \n" +
+	"\tmay_start\x18\a \x01(\rH\x00R\bmayStart\x88\x01\x01B\f\n" +
+	"\n" +
+	"_may_start2@\n" +
 	"\x06Demand\x126\n" +
 	"\x05Offer\x12\x15.tess.v1.OfferRequest\x1a\x16.tess.v1.OfferResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
@@ -238,22 +342,24 @@ func file_api_factory_proto_rawDescGZIP() []byte {
 	return file_api_factory_proto_rawDescData
 }
 
-var file_api_factory_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_factory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_api_factory_proto_goTypes = []any{
 	(*OfferRequest)(nil),  // 0: tess.v1.OfferRequest
-	(*OfferResponse)(nil), // 1: tess.v1.OfferResponse
-	(*Machine)(nil),       // 2: tess.v1.Machine
+	(*Holding)(nil),       // 1: tess.v1.Holding
+	(*OfferResponse)(nil), // 2: tess.v1.OfferResponse
+	(*Machine)(nil),       // 3: tess.v1.Machine
 }
 var file_api_factory_proto_depIdxs = []int32{
-	2, // 0: tess.v1.OfferRequest.machine:type_name -> tess.v1.Machine
-	2, // 1: tess.v1.OfferResponse.largest:type_name -> tess.v1.Machine
-	0, // 2: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
-	1, // 3: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: tess.v1.OfferRequest.machine:type_name -> tess.v1.Machine
+	1, // 1: tess.v1.OfferRequest.holding:type_name -> tess.v1.Holding
+	3, // 2: tess.v1.OfferResponse.largest:type_name -> tess.v1.Machine
+	0, // 3: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
+	2, // 4: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_api_factory_proto_init() }
@@ -262,13 +368,14 @@ func file_api_factory_proto_init() {
 		return
 	}
 	file_api_pilot_proto_init()
+	file_api_factory_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_factory_proto_rawDesc), len(file_api_factory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

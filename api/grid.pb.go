@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{36, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -286,6 +286,7 @@ type Layout struct {
 	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	Login         *Provider              `protobuf:"bytes,6,opt,name=login,proto3" json:"login,omitempty"`
 	SharedLinks   []*SharedLink          `protobuf:"bytes,7,rep,name=shared_links,json=sharedLinks,proto3" json:"shared_links,omitempty"`
+	Budgets       []*Budget              `protobuf:"bytes,77,rep,name=budgets,proto3" json:"budgets,omitempty"`
 	Destinations  []*Destination         `protobuf:"bytes,270,rep,name=destinations,proto3" json:"destinations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -366,6 +367,13 @@ func (x *Layout) GetLogin() *Provider {
 func (x *Layout) GetSharedLinks() []*SharedLink {
 	if x != nil {
 		return x.SharedLinks
+	}
+	return nil
+}
+
+func (x *Layout) GetBudgets() []*Budget {
+	if x != nil {
+		return x.Budgets
 	}
 	return nil
 }
@@ -490,6 +498,75 @@ func (x *SharedLink) GetRegions() []string {
 	return nil
 }
 
+// Budget limits what the factories of some sites may have together. At least one limit is set.
+type Budget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"` // a site is in at most one
+	MaxCores      *uint32                `protobuf:"varint,3,opt,name=max_cores,json=maxCores,proto3,oneof" json:"max_cores,omitempty"`
+	PerHour       *float64               `protobuf:"fixed64,4,opt,name=per_hour,json=perHour,proto3,oneof" json:"per_hour,omitempty"` // money, at the factories' prices
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Budget) Reset() {
+	*x = Budget{}
+	mi := &file_api_grid_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Budget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Budget) ProtoMessage() {}
+
+func (x *Budget) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Budget.ProtoReflect.Descriptor instead.
+func (*Budget) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Budget) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Budget) GetSites() []string {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
+func (x *Budget) GetMaxCores() uint32 {
+	if x != nil && x.MaxCores != nil {
+		return *x.MaxCores
+	}
+	return 0
+}
+
+func (x *Budget) GetPerHour() float64 {
+	if x != nil && x.PerHour != nil {
+		return *x.PerHour
+	}
+	return 0
+}
+
 type Site struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -501,7 +578,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +590,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +603,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{5}
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Site) GetName() string {
@@ -560,7 +637,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +649,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +662,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -613,7 +690,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +702,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +715,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Group) GetName() string {
@@ -682,7 +759,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +771,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +784,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -810,7 +887,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +899,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +912,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -895,7 +972,7 @@ type GetProviderRequest struct {
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +984,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +997,7 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 type ExchangeRequest struct {
@@ -933,7 +1010,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1022,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1035,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -987,7 +1064,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1076,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1089,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -1048,7 +1125,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1137,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1150,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Key) GetAudience() string {
@@ -1113,7 +1190,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1202,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1215,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1211,7 +1288,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1300,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1313,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1295,7 +1372,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1384,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1397,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1381,7 +1458,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1393,7 +1470,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1406,7 +1483,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1518,7 +1595,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1607,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1620,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1576,7 +1653,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1665,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1678,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1622,7 +1699,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1711,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1724,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1683,7 +1760,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1772,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1785,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1747,7 +1824,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1836,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1849,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 type ApplyRequest struct {
@@ -1785,7 +1862,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +1874,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +1887,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1836,7 +1913,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1925,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1938,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1887,7 +1964,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +1976,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +1989,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -1981,7 +2058,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2070,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2083,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2031,7 +2108,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2120,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2133,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 type ListTokensResponse struct {
@@ -2069,7 +2146,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2081,7 +2158,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2094,7 +2171,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2125,7 +2202,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2214,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2227,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2203,7 +2280,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2292,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2305,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Person) GetName() string {
@@ -2283,7 +2360,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2372,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2385,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -2333,7 +2410,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2422,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2435,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 type RevokeRequest struct {
@@ -2375,7 +2452,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2464,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2477,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -2467,7 +2544,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2556,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2569,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 type SetNodeStateRequest struct {
@@ -2505,7 +2582,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2594,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2607,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -2555,7 +2632,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2567,7 +2644,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2580,7 +2657,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 type RotateKeyRequest struct {
@@ -2593,7 +2670,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2605,7 +2682,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2618,7 +2695,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2644,7 +2721,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2656,7 +2733,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2669,7 +2746,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2702,7 +2779,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\xfb\x02\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\xa6\x03\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
@@ -2710,7 +2787,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06groups\x18\x04 \x03(\v2\x0e.tess.v1.GroupR\x06groups\x12-\n" +
 	"\bsettings\x18\x05 \x01(\v2\x11.tess.v1.SettingsR\bsettings\x12'\n" +
 	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\x126\n" +
-	"\fshared_links\x18\a \x03(\v2\x13.tess.v1.SharedLinkR\vsharedLinks\x129\n" +
+	"\fshared_links\x18\a \x03(\v2\x13.tess.v1.SharedLinkR\vsharedLinks\x12)\n" +
+	"\abudgets\x18M \x03(\v2\x0f.tess.v1.BudgetR\abudgets\x129\n" +
 	"\fdestinations\x18\x8e\x02 \x03(\v2\x14.tess.v1.DestinationR\fdestinations\"E\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
@@ -2719,7 +2797,15 @@ const file_api_grid_proto_rawDesc = "" +
 	"SharedLink\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\x12\x18\n" +
-	"\aregions\x18\x03 \x03(\tR\aregions\"[\n" +
+	"\aregions\x18\x03 \x03(\tR\aregions\"\x8f\x01\n" +
+	"\x06Budget\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\x12 \n" +
+	"\tmax_cores\x18\x03 \x01(\rH\x00R\bmaxCores\x88\x01\x01\x12\x1e\n" +
+	"\bper_hour\x18\x04 \x01(\x01H\x01R\aperHour\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_coresB\v\n" +
+	"\t_per_hour\"[\n" +
 	"\x04Site\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12'\n" +
@@ -2930,7 +3016,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -2938,106 +3024,108 @@ var file_api_grid_proto_goTypes = []any{
 	(*Layout)(nil),                 // 3: tess.v1.Layout
 	(*Region)(nil),                 // 4: tess.v1.Region
 	(*SharedLink)(nil),             // 5: tess.v1.SharedLink
-	(*Site)(nil),                   // 6: tess.v1.Site
-	(*OriginLimit)(nil),            // 7: tess.v1.OriginLimit
-	(*Group)(nil),                  // 8: tess.v1.Group
-	(*Settings)(nil),               // 9: tess.v1.Settings
-	(*Provider)(nil),               // 10: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 11: tess.v1.GetProviderRequest
-	(*ExchangeRequest)(nil),        // 12: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 13: tess.v1.Invitation
-	(*Key)(nil),                    // 14: tess.v1.Key
-	(*JoinRequest)(nil),            // 15: tess.v1.JoinRequest
-	(*Grant)(nil),                  // 16: tess.v1.Grant
-	(*Identity)(nil),               // 17: tess.v1.Identity
-	(*NodeStatus)(nil),             // 18: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 19: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 20: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 21: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 22: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 23: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 24: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 25: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 26: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 27: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 28: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 29: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 30: tess.v1.IssuedToken
-	(*Person)(nil),                 // 31: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 32: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 33: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 34: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 35: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 36: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 37: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 38: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 39: tess.v1.RotateKeyResponse
-	nil,                            // 40: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 41: tess.v1.Role
-	(*Destination)(nil),            // 42: tess.v1.Destination
-	(*Claims)(nil),                 // 43: tess.v1.Claims
+	(*Budget)(nil),                 // 6: tess.v1.Budget
+	(*Site)(nil),                   // 7: tess.v1.Site
+	(*OriginLimit)(nil),            // 8: tess.v1.OriginLimit
+	(*Group)(nil),                  // 9: tess.v1.Group
+	(*Settings)(nil),               // 10: tess.v1.Settings
+	(*Provider)(nil),               // 11: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 12: tess.v1.GetProviderRequest
+	(*ExchangeRequest)(nil),        // 13: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 14: tess.v1.Invitation
+	(*Key)(nil),                    // 15: tess.v1.Key
+	(*JoinRequest)(nil),            // 16: tess.v1.JoinRequest
+	(*Grant)(nil),                  // 17: tess.v1.Grant
+	(*Identity)(nil),               // 18: tess.v1.Identity
+	(*NodeStatus)(nil),             // 19: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 20: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 21: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 22: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 23: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 24: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 25: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 26: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 27: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 28: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 29: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 30: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 31: tess.v1.IssuedToken
+	(*Person)(nil),                 // 32: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 33: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 34: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 35: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 36: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 37: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 38: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 39: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 40: tess.v1.RotateKeyResponse
+	nil,                            // 41: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 42: tess.v1.Role
+	(*Destination)(nil),            // 43: tess.v1.Destination
+	(*Claims)(nil),                 // 44: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	41, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	42, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	6,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	7,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	8,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	9,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	10, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	7,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	8,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	9,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	10, // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	11, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
 	5,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	42, // 10: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	41, // 11: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	1,  // 12: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	41, // 13: tess.v1.Grant.role:type_name -> tess.v1.Role
-	14, // 14: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 15: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	16, // 16: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	40, // 17: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	18, // 18: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 19: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 20: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 21: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	41, // 22: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	30, // 23: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	31, // 24: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	43, // 25: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 26: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	15, // 27: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	19, // 28: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	21, // 29: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	23, // 30: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	24, // 31: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	26, // 32: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	28, // 33: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	31, // 34: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	32, // 35: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	34, // 36: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	36, // 37: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	38, // 38: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	11, // 39: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	12, // 40: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	16, // 41: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	20, // 42: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	22, // 43: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 44: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	25, // 45: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	27, // 46: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	29, // 47: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	31, // 48: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	33, // 49: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	35, // 50: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	37, // 51: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	39, // 52: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	10, // 53: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	27, // 54: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	6,  // 10: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	43, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	42, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	1,  // 13: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	42, // 14: tess.v1.Grant.role:type_name -> tess.v1.Role
+	15, // 15: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 16: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	17, // 17: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	41, // 18: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	19, // 19: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 20: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 21: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 22: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	42, // 23: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	31, // 24: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	32, // 25: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	44, // 26: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 27: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	16, // 28: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	20, // 29: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	22, // 30: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	24, // 31: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	25, // 32: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	27, // 33: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	29, // 34: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	32, // 35: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	33, // 36: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	35, // 37: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	37, // 38: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	39, // 39: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	12, // 40: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	13, // 41: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	17, // 42: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	21, // 43: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	23, // 44: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 45: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	26, // 46: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	28, // 47: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	30, // 48: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	32, // 49: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	34, // 50: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	36, // 51: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	38, // 52: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	40, // 53: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	11, // 54: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	28, // 55: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	42, // [42:56] is the sub-list for method output_type
+	28, // [28:42] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -3047,7 +3135,8 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[33].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_grid_proto_msgTypes[34].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -3058,7 +3147,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   40,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   3,
 		},
