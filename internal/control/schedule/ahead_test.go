@@ -164,3 +164,14 @@ func TestNewDatasetsCountForLittleWhereFewAreRead(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionThatJoinsBetweenSurveysGetsCopiesToo(t *testing.T) {
+	g := idleRig(t)
+	g.hold("a", span(0, 24)...)
+	g.readBefore(5, span(0, 24))
+	g.idleFor(day / 40)
+	g.hold("c")
+	if got := filesOf(g.idleFor(day / 10)["c"]); !slices.Equal(got, span(0, 24)) {
+		t.Errorf("ordered %v", got)
+	}
+}

@@ -45,6 +45,7 @@ func (p *Planner) Plan() {
 	}
 	for len(p.regions) < len(g.Regions) {
 		p.regions = append(p.regions, region{cores: 1})
+		p.cover()
 	}
 	busy := p.busySources()
 	p.giveWay(busy)

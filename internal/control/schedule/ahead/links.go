@@ -120,10 +120,7 @@ func (p *Planner) countErrands() {
 	for i := range p.regions {
 		e := &p.regions[i].errand
 		e.rests, e.shunned = false, slices.DeleteFunc(e.shunned, func(s shun) bool { return s.until < p.grid.Now })
-		p.eachLot(e.next, e.end, func(l *lot) {
-			l.cover(len(p.regions))
-			l.held[i] = 1
-		})
+		p.eachLot(e.next, e.end, func(l *lot) { l.held[i] = 1 })
 	}
 }
 

@@ -64,6 +64,7 @@ func (p *Planner) advanceSurvey() {
 		next.due = 0
 	}
 	p.lots, *s = s.lots, next
+	p.cover()
 	p.countErrands()
 	p.reprice()
 }
@@ -100,6 +101,13 @@ func (p *Planner) addToLot(id uint64, size int64, heat, chance float64) {
 	if known := p.grid.Files[id]; known != nil {
 		f := state.File{Size: size, Held: known.Held}
 		f.EachRegion(func(r *state.Region, held state.Blocks) { l.held[r.Index] += float64(size - held.Lack(&f, nil)) })
+	}
+}
+
+// cover makes room in the lots for regions that have joined since they were surveyed.
+func (p *Planner) cover() {
+	for _, l := range p.lots {
+		l.cover(len(p.regions))
 	}
 }
 

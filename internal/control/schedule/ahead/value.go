@@ -49,9 +49,6 @@ func (p *Planner) reprice() {
 		own := &p.regions[i]
 		own.cores = max(r.Capacity(), 1, own.cores*(1-math.Ln2/surveysPerHalfLife))
 	}
-	for _, l := range p.lots {
-		l.cover(len(p.regions))
-	}
 	reaches := make([]reach, len(p.lots))
 	for at, l := range p.lots {
 		reaches[at] = p.reach(l)
