@@ -9,6 +9,7 @@ package resource
 type Vector struct {
 	Cores        int
 	Memory, Disk int64 // bytes
+	GPUs         int
 }
 
 // A Kind is an entry of a Vector.
@@ -19,33 +20,38 @@ const (
 	Cores Kind = iota
 	Memory
 	Disk
+	GPUs
 	Kinds // how many there are
 )
 
 // Entries returns v's amounts by Kind.
-func (v Vector) Entries() [Kinds]int64 { return [Kinds]int64{int64(v.Cores), v.Memory, v.Disk} }
+func (v Vector) Entries() [Kinds]int64 {
+	return [Kinds]int64{int64(v.Cores), v.Memory, v.Disk, int64(v.GPUs)}
+}
 
 // FromEntries undoes Entries.
-func FromEntries(e [Kinds]int64) Vector { return Vector{int(e[Cores]), e[Memory], e[Disk]} }
+func FromEntries(e [Kinds]int64) Vector {
+	return Vector{int(e[Cores]), e[Memory], e[Disk], int(e[GPUs])}
+}
 
 // Within reports whether offer has at least v of every kind.
 func (v Vector) Within(offer Vector) bool {
-	return v.Cores <= offer.Cores && v.Memory <= offer.Memory && v.Disk <= offer.Disk
+	return v.Cores <= offer.Cores && v.Memory <= offer.Memory && v.Disk <= offer.Disk && v.GPUs <= offer.GPUs
 }
 
 // Plus returns v with so many times o added. A negative number takes it away.
 func (v Vector) Plus(times int, o Vector) Vector {
-	return Vector{v.Cores + times*o.Cores, v.Memory + int64(times)*o.Memory, v.Disk + int64(times)*o.Disk}
+	return Vector{v.Cores + times*o.Cores, v.Memory + int64(times)*o.Memory, v.Disk + int64(times)*o.Disk, v.GPUs + times*o.GPUs}
 }
 
 // Min returns the least of each kind.
 func (v Vector) Min(o Vector) Vector {
-	return Vector{min(v.Cores, o.Cores), min(v.Memory, o.Memory), min(v.Disk, o.Disk)}
+	return Vector{min(v.Cores, o.Cores), min(v.Memory, o.Memory), min(v.Disk, o.Disk), min(v.GPUs, o.GPUs)}
 }
 
 // Max returns the most of each kind.
 func (v Vector) Max(o Vector) Vector {
-	return Vector{max(v.Cores, o.Cores), max(v.Memory, o.Memory), max(v.Disk, o.Disk)}
+	return Vector{max(v.Cores, o.Cores), max(v.Memory, o.Memory), max(v.Disk, o.Disk), max(v.GPUs, o.GPUs)}
 }
 
 // Slot is the part of v that a job gives back as soon as its program ends. It keeps its disk until its output is stored.

@@ -37,22 +37,14 @@ const (
 // congestedBytes is the backlog of inputs from which a pilot says that its network is full.
 const congestedBytes = 100 << 20
 
-// needs knows no GPUs: a user can only require a machine that has some, which its jobs then share.
 func needs(j *scenario.Job) schedule.Needs {
-	return schedule.Needs{Resources: schedule.Resources{Cores: j.Cores, Memory: j.MemoryMB << 20}, Tags: gpuTag(j.GPUs)}
-}
-
-func gpuTag(gpus int) []string {
-	if gpus == 0 {
-		return nil
-	}
-	return []string{scenario.GPUTag}
+	return schedule.Needs{Resources: schedule.Resources{Cores: j.Cores, Memory: j.MemoryMB << 20, GPUs: j.GPUs}}
 }
 
 func (p *pilot) machine() schedule.Machine {
 	return schedule.Machine{
-		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20},
-		Reclaimable: p.reclaimable, Site: p.Site, Tags: gpuTag(p.GPUs),
+		Region: p.region.name, Place: p.place(), Resources: schedule.Resources{Cores: p.Slots, Memory: p.MemoryMB << 20, GPUs: p.GPUs},
+		Reclaimable: p.reclaimable, Site: p.Site,
 	}
 }
 

@@ -110,10 +110,7 @@ func (w *world) loadWork() {
 				j.inputs = append(j.inputs, w.archive.Index(name))
 			}
 			spec.Streams, spec.Saving.ByStep = spec.Streams || src.Streams(), spec.Saving.ByStep && !src.Checkpoints
-			spec.Needs.Cores, spec.Needs.Memory = min(spec.Needs.Cores, src.Cores), min(spec.Needs.Memory, src.MemoryMB<<20)
-			if src.GPUs == 0 {
-				spec.Needs.Tags = nil
-			}
+			spec.Needs.Resources = spec.Needs.Min(needs(src).Resources)
 			if src.Tag != scenario.TagParked {
 				w.left++
 			}

@@ -32,7 +32,7 @@ func (s *Scheduler) storing(v *state.Run, bytes int64) {
 	if v.Output > 0 || bytes <= 0 || v.Job.IsPiece() {
 		return
 	}
-	v.Job.Task.Outputs.Learn(bytes)
+	s.state.LearnOutput(v.Job.Task, bytes)
 	s.state.Storing(v, bytes)
 	if r := v.Job.RanIn; r != nil && !r.Keeps {
 		s.state.Send(r, bytes)

@@ -125,9 +125,8 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 
 // place brings what j needs up to date, and posts it.
 func (s *Scheduler) place(j *state.Job) {
-	kind := j.Kind()
 	s.matcher.Review(j)
-	if j.Kind() != kind { // other regions may suit it now
+	if s.state.JudgeWaysOut(j) || !j.Group.Of(j.Kind()) { // other regions may suit it now
 		s.stager.ReviewJob(j)
 	}
 	s.matcher.Place(j)

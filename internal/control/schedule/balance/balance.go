@@ -52,9 +52,12 @@ type Group struct {
 	gain, regret []float32
 }
 
+// Of reports whether g's jobs are of a kind.
+func (g *Group) Of(kind Kind) bool { return g.kind == kind }
+
 // Region is what the plan is told of a region, and what it says.
 type Region struct {
-	Markets [Cores]Market
+	Markets [Markets]Market
 	Pipes   [Pipes]Pipe
 	Running float64 // core-seconds that its running jobs have left
 	Rate    float64 // of its link
@@ -133,8 +136,13 @@ func (p *Plan) share(g *Group) (least Cost) {
 	top, spread := math.Inf(-1), 1.0
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
+		if c == Impossible {
+			p.parts = append(p.parts, math.Inf(-1))
+			continue
+		}
+		demand, size := r.bid(g.kind)
 		loss := r.loss(c) + r.dues(g.kind)
-		net := r.Markets[g.kind.Core].appeal - loss
+		net := demand + size - loss
 		if net > top {
 			top, spread = net, 1+loss/8
 		}
@@ -179,16 +187,22 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	p.Fetching = unavoidable / max(rate, 1)
 	p.Horizon = max(mean, p.Fetching)
 	p.UsualToll = s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
+	var ends [Markets]float64 // rare machines that must work on after the others are compared with each other
+	for k := range ends {
+		if ends[k] = mean; k >= FirstRare {
+			ends[k] = max(mean, p.Queue(k))
+		}
+	}
 	for i := range p.Regions {
 		r := &p.Regions[i]
-		r.Finish = (r.Markets[AnyCore].work + r.Running) / max(r.Markets[AnyCore].Cores, 1)
+		r.Finish = (r.Markets[AnyCore].Work + r.Running) / max(r.Markets[AnyCore].Cores, 1)
 		r.demand += r.demandStep.toward(s.demand(r.Finish+lead, mean+lead)-r.demand, 0.05, s.Stiffness/4)
-		for kind := range Cores {
-			m := &r.Markets[kind]
-			if kind != AnyCore {
-				m.charge(s, mean, lead)
+		for k := range r.Markets {
+			m := &r.Markets[k]
+			if k != AnyCore && m.Work+m.premium > 0 {
+				m.charge(s, ends[k], lead)
 			}
-			m.appeal = r.demand - m.premium + math.Log(max(m.Cores, 1e-3))
+			m.size = math.Log(max(m.Cores, 1e-3))
 		}
 		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
 		r.toll = cmp.Or(r.toll, p.UsualToll)
@@ -218,7 +232,7 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		r := &p.Regions[i]
 		r.bytes, r.Incoming = 0, 0
 		for kind := range r.Markets {
-			r.Markets[kind].work = 0
+			r.Markets[kind].Work = 0
 		}
 		for k := range r.Pipes {
 			r.Pipes[k].bytes = 0
@@ -239,12 +253,10 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		for i, c := range []byte(g.costs) {
 			r := &p.Regions[i]
 			part := p.parts[i] * w
-			r.Markets[AnyCore].work += part
-			if g.kind.Core != AnyCore {
-				r.Markets[g.kind.Core].work += part
+			if part == 0 {
+				continue
 			}
-			r.carry(g.kind, part)
-			if c != Free && part > 0 {
+			if r.take(g.kind, part); c != Free {
 				r.Incoming, r.bytes = r.Incoming+part, r.bytes+part*bytesOf(c)
 			}
 		}
@@ -266,20 +278,22 @@ func (p *Plan) evaluate(g *Group) {
 	demand, appeal := none, none
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		m := &r.Markets[g.kind.Core]
-		demand.add(i, r.demand-m.premium-r.loss(c)-r.dues(g.kind))
-		appeal.add(i, m.appeal-r.loss(c)-r.dues(g.kind))
+		bid, size := r.bid(g.kind)
+		bid -= r.dues(g.kind) + r.loss(c)
+		demand.add(i, bid)
+		appeal.add(i, bid+size)
 	}
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		switch m, other := &r.Markets[g.kind.Core], appeal.best(i); {
+		bid, size := r.bid(g.kind)
+		bid -= r.dues(g.kind)
+		switch other := appeal.best(i); {
 		case c == Impossible:
 			g.gain[i], g.regret[i] = 0, 0
 		case math.IsInf(other, -1):
 			g.gain[i], g.regret[i] = float32(alone+2*r.loss(c)), alone
 		default:
-			dues := r.dues(g.kind)
-			g.gain[i], g.regret[i] = float32(softPlus(m.appeal-dues-other)), float32(r.demand-m.premium-dues-demand.best(i))
+			g.gain[i], g.regret[i] = float32(softPlus(bid+size-other)+r.Markets[g.kind.Rare].Hunger), float32(bid-demand.best(i))
 		}
 	}
 }

@@ -48,19 +48,19 @@ func TestThePlanFollowsALossOfSlotsWithinAFewPasses(t *testing.T) {
 	}
 }
 
-func cores(n float64) [Cores]Market { return [Cores]Market{AnyCore: {Cores: n}} }
+func cores(n float64) [Markets]Market { return [Markets]Market{AnyCore: {Cores: n}} }
 
 func TestWorkThatNeedsScarceCoresFollowsThemAndOtherWorkMakesRoom(t *testing.T) {
 	p := &Plan{Regions: []Region{{Markets: cores(100), Rate: 1e6}, {Markets: cores(100), Rate: 1e6}}}
 	p.Regions[0].Markets[Steady].Cores, p.Regions[1].Markets[Steady].Cores = 5, 80
-	confined := p.Move(nil, Kind{Core: Steady}, []Cost{Free, CostOf(100)}, 6000)
+	confined := p.Move(nil, Kind{Steady: true}, []Cost{Free, CostOf(100)}, 6000)
 	p.Move(nil, Kind{}, []Cost{Free, Free}, 14_000)
 	for range 300 {
 		p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 	}
 	for i, r := range p.Regions {
-		if steady := r.Markets[Steady]; steady.work/steady.Cores > 1.05*p.Horizon || r.Finish > 1.05*p.Horizon {
-			t.Errorf("region %d ends at %.0f s, its steady cores at %.0f and the night at %.0f", i, r.Finish, steady.work/steady.Cores, p.Horizon)
+		if steady := r.Markets[Steady]; steady.Work/steady.Cores > 1.05*p.Horizon || r.Finish > 1.05*p.Horizon {
+			t.Errorf("region %d ends at %.0f s, its steady cores at %.0f and the night at %.0f", i, r.Finish, steady.Work/steady.Cores, p.Horizon)
 		}
 	}
 	if gain := p.Gains(confined)[1]; gain < 1 {

@@ -60,14 +60,6 @@ func (r *Region) dues(kind Kind) (dues float64) {
 	return dues
 }
 
-// carry counts some work of a kind toward r's pipes.
-func (r *Region) carry(kind Kind, work float64) {
-	for i := range r.Pipes {
-		p := &r.Pipes[i]
-		p.bytes += work * kind.Levels[p.Flow].Bytes()
-	}
-}
-
 // chargePipes moves the pipes' prices by one pass. A price is next to nothing while the pipe has time to spare. It rises
 // steeply as the pipe would finish after the slots or, if all such pipes would, after those on average.
 func (p *Plan) chargePipes(s Shape, lead float64) {

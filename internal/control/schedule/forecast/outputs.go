@@ -16,3 +16,6 @@ func (o *Outputs) LearnPiece(bytes int64, share float64) {
 // Size is what a whole job is expected to write, or 0 if nothing is known. Pieces count only until a job has
 // finished, since a merge may add histograms up as well as join files.
 func (o *Outputs) Size() float64 { return o.jobs.or(o.pieces.or(0)) }
+
+// Known reports whether a whole job has finished.
+func (o *Outputs) Known() bool { return o.jobs.n > 0 }

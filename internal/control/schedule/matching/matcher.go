@@ -89,6 +89,11 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 			m.PlaceIn(j, r) // it was posted before the job that outranks it came
 			continue
 		}
+		if m.JudgeWaysOut(j) { // outputs have piled up or drained since it was posted
+			m.stager.ReviewJob(j)
+			m.Place(j)
+			continue
+		}
 		bind(j, p)
 	}
 }
@@ -125,6 +130,9 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	if t != state.UrgentTier {
 		band = m.PilotBand(p)
 	}
+	if p.Free.GPUs == 0 { // cores that stood idle would not free one
+		q.Free.GPUs = 0
+	}
 	q.Free.Band = band
 	first := b.First(q)
 	if first == nil {
@@ -132,6 +140,9 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	q.Free = p.Free
 	q.Free.Band = band
+	if j := m.rare(p, t, *q, first); j != nil {
+		return j
+	}
 	if j := m.overtake(r, t, q, first); j != nil {
 		return j
 	}

@@ -28,3 +28,17 @@ func (m *Matcher) mix(p *state.Pilot, t state.Tier, q state.Query, first *state.
 	}
 	return first
 }
+
+// rare returns a job that needs what p has and few others do, in place of first, which any machine can run.
+func (m *Matcher) rare(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
+	if !m.Planned() || t == state.UrgentTier || first.Rare() || !m.Sought(p) || p.Free.GPUs == 0 && m.Favoured(first.Task.Owner) {
+		return nil
+	}
+	q.Free.Tags &^= state.CommonBit
+	for ; t <= state.PartialTier; t++ {
+		if j := p.Shape.Region.Boards[t].First(&q); j != nil && !j.Outranked() {
+			return j
+		}
+	}
+	return nil
+}

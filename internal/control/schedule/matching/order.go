@@ -18,7 +18,7 @@ func (m *Matcher) Place(j *state.Job) {
 func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
 	t, rank := state.Unposted, 0.0
 	switch {
-	case j.Homing && r != j.Resume:
+	case j.Homing && r != j.Resume, j.Spots[r.Index].Choked:
 	case m.Planned():
 		t, rank = m.post(j, r)
 	default:
@@ -158,8 +158,8 @@ func (m *Matcher) Review(j *state.Job) {
 	}
 	if !j.Saves || j.Task.Saving != (spec.Saving{}) {
 		j.Need.Life = m.lifeNeeded(j)
-		m.Label(j)
 	}
+	m.Label(j)
 	j.Need.Band = m.BandOf(j)
 	if j.Need != before {
 		m.Unreserve(j)
@@ -170,6 +170,9 @@ func (m *Matcher) Review(j *state.Job) {
 // Label sets the tags that j needs.
 func (m *Matcher) Label(j *state.Job) {
 	j.Need.Tags = j.Class.Bits
+	if !j.Rare() {
+		j.Need.Tags |= state.CommonBit
+	}
 	if m.Width(j) < 1.25 && j.Need.Life == 0 {
 		j.Need.Tags |= state.NarrowBit
 	}

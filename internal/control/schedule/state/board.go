@@ -52,6 +52,7 @@ type Spot struct {
 	Absent    int32 // inputs that are not wholly held
 	Overflows bool  // the region's caches cannot keep the job's inputs
 	Avoided   bool  // the job has failed on all its pilots, and there are others
+	Choked    bool  // its output would leave the region too late, and another sooner
 	Barred    bool  // the region cannot afford to fetch them again
 }
 

@@ -43,26 +43,55 @@ func (b Band) Least(o Band) Band {
 // taskFlows is what a task has shown of its flows.
 type taskFlows struct {
 	Outputs forecast.Outputs
+	reads   float64 // the bytes that one of its whole jobs is expected to read
+	homes   homes
 }
 
 // gridFlows is what is known of all regions' flows together.
 type gridFlows struct {
-	thinnest   [balance.Flows]float64 // the least that a pipe carries for each core behind it; 0 if none has a limit
-	lastStored float64                // when the latest upload that has ended began
+	thinnest    [balance.Flows]float64 // the least that a pipe has lately carried for each core behind it; 0 if none has a limit
+	faded       float64
+	lastStored  float64 // when the latest upload that has ended began
+	wrote, read float64 // by the first jobs of recent tasks
+	cut         []*Task // that have homes
+	drains      []float64
 }
 
 // IsPiece reports whether j leaves its steps' outputs for a merge.
 func (j *Job) IsPiece() bool { return !j.Merge() && (j.ID.Piece > 0 || j.End < j.All) }
 
+// LearnOutput takes the size of the output of one of t's jobs.
+func (s *Grid) LearnOutput(t *Task, bytes int64) {
+	if !t.Outputs.Known() && t.reads > 0 {
+		s.wrote, s.read = 0.99*s.wrote+min(float64(bytes), t.reads), 0.99*s.read+t.reads
+	}
+	t.Outputs.Learn(bytes)
+}
+
+// outputOf is what one of t's jobs is expected to write. Until one has, it is taken to write as much of what it reads as others have.
+func (s *Grid) outputOf(t *Task) float64 {
+	if size := t.Outputs.Size(); size > 0 {
+		return size
+	}
+	return t.reads * s.wrote / (s.read + 1)
+}
+
 // flowsOf is the bytes that j is expected to move.
 func (s *Grid) flowsOf(j *Job) (bytes [balance.Flows]float64) {
 	t := j.Task
 	bytes[balance.Read] = float64(j.Bytes)
-	if t.Streams {
-		const unseen = 0.25
-		bytes[balance.Read] = 1.5 * j.ExpectedBytes() * (t.Appetite.Read + unseen) / (t.Appetite.Of + 1)
+	switch {
+	case !t.Streams:
+	case j.Columns != nil && j.Wants > 0:
+		bytes[balance.Read] = j.ExpectedBytes() * min(float64(j.Wants)/float64(j.Bytes+1), 1)
+	default:
+		const unseen = 0.3
+		bytes[balance.Read] = j.ExpectedBytes() * (t.Appetite.Read + unseen) / (t.Appetite.Of + 1)
 	}
-	bytes[balance.Written] = t.Outputs.Size()
+	if j.Share == 1 {
+		t.reads = bytes[balance.Read]
+	}
+	bytes[balance.Written] = s.outputOf(t)
 	if !j.Merge() {
 		bytes[balance.Written] *= float64(j.Share)
 	}
@@ -77,7 +106,11 @@ const negligible = 1.0 / 8
 
 // BandOf works out j's levels.
 func (s *Grid) BandOf(j *Job) (b Band) {
-	for f, bytes := range s.flowsOf(j) {
+	flows := s.flowsOf(j)
+	if j.IsPiece() { // its job's home has been counted for it
+		flows[balance.Written], flows[balance.Delivered] = 0, 0
+	}
+	for f, bytes := range flows {
 		var l balance.Level
 		if use := bytes / j.Work(); !j.Merge() && s.thinnest[f] > 0 && use > negligible*s.thinnest[f] {
 			l = balance.LevelOf(use)
@@ -99,11 +132,26 @@ type runFlows struct {
 	Output  int64 // the bytes that it is storing, once its program has ended
 }
 
+func (s *Grid) listFlows(v *Run) {
+	j, r := v.Job, v.Pilot.Shape.Region
+	if j.IsPiece() && j.Task.homes.byJob[j.ID.Job] == nil {
+		r.owe(j.Task, s.outputOf(j.Task))
+	}
+	s.noteHome(j, r)
+	s.startFlows(v)
+}
+
 func (s *Grid) startFlows(v *Run) {
 	for f, bytes := range s.flowsOf(v.Job) {
 		v.bytes[f] = float32(bytes)
 	}
-	v.seconds = v.Job.Length
+	if j := v.Job; j.IsPiece() { // its part leaves only for its job's home, which is counted for the whole output
+		if j.Task.homes.byJob[j.ID.Job] == v.Pilot.Shape.Region {
+			v.bytes[balance.Written] = 0
+		}
+		v.bytes[balance.Delivered] = v.bytes[balance.Written]
+	}
+	v.seconds = float32(max(s.Forecast.Length(&v.Job.Task.RunTimes, v.Job.Features)*float64(v.Job.Share), 1e-3))
 	if v.Job.Merge() { // which takes next to no time, and is no measure of a rate
 		v.seconds = float32(s.Length)
 	}
@@ -113,6 +161,7 @@ func (s *Grid) startFlows(v *Run) {
 func (v *Run) countFlows(sign float64) {
 	v.Pilot.Shape.Region.traffic.add(v, sign)
 	v.Pilot.site.add(v, sign)
+	v.Job.Task.homes.running += int(sign)
 }
 
 func (t *traffic) add(v *Run, sign float64) {

@@ -48,6 +48,7 @@ type Grid struct {
 	Plan     balance.Plan
 	outlook
 	gridFlows
+	rarities [balance.Markets]rarity // by market
 }
 
 // outlook sums up the jobs that wait or run.
@@ -88,8 +89,10 @@ func (s *Grid) Remaining() float64 {
 // Overdue is the wait after which a job's data is fetched whatever it is worth.
 func (s *Grid) Overdue() float64 { return min(s.Weights.Overdue*s.Length, 720*s.Config.Lease) }
 
-// Pressure is the time that j needs before the queue's end, over the time that is left.
-func (s *Grid) Pressure(j *Job) float64 { return float64(j.Urgency) / s.Remaining() }
+// Pressure is the time that j needs before the queue's end, over the time that is left. One that needs a rare machine may be the last to get it.
+func (s *Grid) Pressure(j *Job) float64 {
+	return float64(j.Urgency)/s.Remaining() + s.rarities[j.Class.rare].load
+}
 
 // Count adds j to the jobs whose mean length is the typical one, or with a sign of -1 takes it off.
 func (s *Grid) Count(j *Job, sign int) {
@@ -104,13 +107,14 @@ func (s *Grid) Rebalance() {
 	if s.Counted > 0 {
 		s.Length = max(s.lengths/float64(s.Counted), 1e-3)
 	}
-	s.Capacity, s.rate, s.thinnest = 0, 0, [balance.Flows]float64{}
+	s.reviewRarities()
+	s.reviewHomes()
+	s.fadeThinnest()
+	s.Capacity, s.rate = 0, 0
 	for i, r := range s.Regions {
 		planned := &s.Plan.Regions[i]
 		planned.Running, planned.Rate = max(r.running, 0), r.Rate()
-		for kind := range planned.Markets {
-			planned.Markets[kind].Cores = r.supply(balance.Core(kind))
-		}
+		s.planMarkets(r, planned)
 		s.planPipes(r, planned)
 		s.Capacity, s.rate = s.Capacity+r.Capacity(), s.rate+r.Rate()
 		r.Hunger = max(0, 1-r.Queued()/s.Length)

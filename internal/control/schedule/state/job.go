@@ -103,7 +103,8 @@ type placement struct {
 	Due       *Region // whose link is to complete its inputs, whatever they are worth
 	Deferred  bool    // every region would have to fetch some of its inputs again, and none can afford that
 
-	homedAs balance.Core // under which its home counts it
+	choked  bool         // in some region
+	homedAs balance.Kind // under which its home counts it
 }
 
 // Work is the core-seconds that j is expected to take.
@@ -116,16 +117,6 @@ func (j *Job) TaskWork() float64 {
 
 // Confined reports whether j may have only machines that are never reclaimed, so that its inputs must go where there are some.
 func (j *Job) Confined() bool { return j.Need.Life == Steady }
-
-// Kind is what j needs of a region, besides its inputs.
-func (j *Job) Kind() balance.Kind { return balance.Kind{Core: j.core(), Levels: j.Need.Band.Levels()} }
-
-func (j *Job) core() balance.Core {
-	if j.Confined() {
-		return balance.Steady
-	}
-	return balance.AnyCore
-}
 
 // Interrupted reports whether an attempt of j has ended by accident.
 func (j *Job) Interrupted() bool { return j.Earlier > j.Preempted }
@@ -192,7 +183,7 @@ func (v *Run) Racing() bool { return v.Rival != nil && v.Rival.Job.ID.Attempt < 
 func (s *Grid) List(v *Run) {
 	s.Running = append(s.Running, v)
 	v.Index = len(s.Running)
-	s.startFlows(v)
+	s.listFlows(v)
 	s.Review(v)
 }
 

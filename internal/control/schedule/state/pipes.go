@@ -15,6 +15,7 @@ type regionFlows struct {
 	serving float64            // what they all can; 0 is unknown
 	sites   []*siteLink
 	uploads gauge
+	merges  [balance.Flows]float64 // the outputs of the jobs whose parts it gathers
 	// leaving is the bytes that would still be waiting for the way out, as of leftAt, if it had carried its cap.
 	leaving, leftAt float64
 }
@@ -91,6 +92,11 @@ func (g *gauge) rate(now float64) float64 {
 
 // Storing takes word that v's program has ended, and that its output of so many bytes is on its way to the stores.
 func (s *Grid) Storing(v *Run, bytes int64) {
+	if j := v.Job; j.Share == 1 { // or a mere guess would count toward the typical length until it is stored
+		s.Count(j, -1)
+		j.Whole = float32(j.Done + v.Held)
+		s.Count(j, 1)
+	}
 	v.Output = bytes
 	s.countUpload(v, bytes, 0)
 }
@@ -108,6 +114,7 @@ func (s *Grid) Stored(v *Run, arrived bool) {
 func (s *Grid) countUpload(v *Run, waiting, sent int64) {
 	if p := v.Pilot; v.Output >= smallOutput && p.Shape != nil {
 		p.uploads.count(s, waiting, sent)
+		s.notePipe(pipe{flow: balance.Written, rate: p.uploads.rate(s.Now), cores: float64(p.Machine.Cores)})
 		p.Shape.Region.uploads.count(s, waiting, sent)
 	}
 }
@@ -136,6 +143,9 @@ func (p pipe) share(times float64) balance.Level {
 	return balance.LevelOf(times * p.rate / max(p.cores, 1))
 }
 
+// wait is how long the pipe needs for the bytes of the jobs that run or have run.
+func (p pipe) wait() float64 { return (p.queue + p.bytes[p.flow]) / p.rate }
+
 // wayOut is r's. Its rate is its cap, unless uploads pile up at a lower one.
 func (s *Grid) wayOut(r *Region) pipe {
 	out := pipe{balance.Written, r.Limit, r.Capacity(), s.Leaving(r), &r.traffic}
@@ -145,6 +155,7 @@ func (s *Grid) wayOut(r *Region) pipe {
 	} else if r.Keeps {
 		out.flow = balance.Delivered
 	}
+	out.queue += r.merges[out.flow]
 	return out
 }
 
@@ -176,7 +187,19 @@ func (s *Grid) planPipes(r *Region, planned *balance.Region) {
 		to := &planned.Pipes[k]
 		to.Flow, to.Rate, to.Owed = p.flow, p.rate, p.queue+owed
 		s.notePipe(p)
+		if p.flow == balance.Delivered { // it carries parts too
+			p.flow = balance.Written
+			s.notePipe(p)
+		}
 	}
+}
+
+// fadeThinnest lets the grid forget a pipe that has widened, over some typical jobs' time.
+func (s *Grid) fadeThinnest() {
+	for f := range s.thinnest {
+		s.thinnest[f] = min(s.thinnest[f]*(1+(s.Now-s.faded)/s.Length/4), Never)
+	}
+	s.faded = s.Now
 }
 
 func (s *Grid) notePipe(p pipe) {
@@ -188,7 +211,7 @@ func (s *Grid) notePipe(p pipe) {
 // hold takes only jobs that write little, if the output of one more that writes much would wait for the pipe for half a job's time.
 func (s *Grid) hold(p pipe) Band {
 	owed := p.bytes[p.flow]
-	if length := max(owed/(p.rates[p.flow]+1), s.Length); p.rate == 0 || p.queue+owed <= p.rate*max(1.5*length, 2*slowUpload) {
+	if length := max(owed/(p.rates[p.flow]+1), s.Length); p.rate == 0 || p.queue+owed <= p.rate*max(2*length, 2*slowUpload) {
 		return Band{}
 	}
 	return Band{}.AtMost(p.flow, p.share(0.5))

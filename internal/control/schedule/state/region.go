@@ -20,7 +20,7 @@ type Region struct {
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
 	running    float64 // core-seconds that its runs had left when they were last reviewed
 
-	workByKind [balance.Cores]float64 // Work, by the kind of core that it needs
+	workByMarket [balance.Markets]float64 // of Work, what needs each scarce one
 
 	shapes     []*Shape
 	shapeByKey map[shapeKey]*Shape
@@ -69,20 +69,6 @@ func (r *Region) Stir() {
 // Capacity is r's cores. One that a factory could add counts as half, so that data is staged before pilots start.
 func (r *Region) Capacity() float64 { return float64(r.Cores) + float64(r.Potential)/2 }
 
-// supply is r's cores of a kind, counted in the same way.
-func (r *Region) supply(kind balance.Core) float64 {
-	if kind == balance.AnyCore {
-		return r.Capacity()
-	}
-	cores := float64(r.Steady)
-	for _, sh := range r.shapes {
-		if sh.Site == nil {
-			cores += float64(sh.Slot.Cores*sh.Potential) / 2
-		}
-	}
-	return cores
-}
-
 // Idle is how many of r's cores would have nothing to do if all the jobs whose home it is were started.
 func (r *Region) Idle() int { return r.Cores - r.Busy - r.HomedCores }
 
@@ -91,19 +77,28 @@ func (r *Region) Queued() float64 {
 	return max(r.Work, 0) * max(0, -float64(r.Idle())/float64(max(r.HomedCores, 1))) / max(r.Capacity(), 1)
 }
 
-// WaitAtHome is how long j, which has a home, may wait there for a core of the kind that it needs.
+// WaitAtHome is how long j, which has a home, may wait there for a core of the kind that it needs, or its output for the way out.
 func (s *Grid) WaitAtHome(j *Job) float64 {
 	r, kind := j.Home, j.homedAs
-	if kind == balance.AnyCore {
-		return r.Queued()
+	wait, markets := r.Queued(), &s.Plan.Regions[r.Index].Markets
+	if kind.Steady {
+		wait = max(wait, r.workByMarket[balance.Steady]/max(markets[balance.Steady].Cores, 1))
 	}
-	return max(r.Queued(), r.workByKind[kind]/max(s.Plan.Regions[r.Index].Markets[kind].Cores, 1))
+	if kind.Rare != balance.AnyCore {
+		wait = max(wait, r.workByMarket[kind.Rare]/max(markets[kind.Rare].Cores, 1))
+	}
+	if kind.Levels[balance.Written] > 0 {
+		if out := s.wayOut(r); out.rate > 0 && kind.Levels[out.flow] > out.share(0.5) {
+			wait = max(wait, out.wait())
+		}
+	}
+	return wait
 }
 
 // SetHome counts j's work toward r, which may be nil, in place of its old home.
 func (j *Job) SetHome(r *Region) {
 	j.Home.count(j, -1)
-	j.Home, j.homedAs = r, j.core()
+	j.Home, j.homedAs = r, j.Kind()
 	j.Home.count(j, 1)
 }
 
@@ -112,7 +107,10 @@ func (r *Region) count(j *Job, sign int) {
 		return
 	}
 	r.Work, r.HomedCores = r.Work+float64(sign)*j.Work(), r.HomedCores+sign*j.Need.Cores
-	r.workByKind[j.homedAs] += float64(sign) * j.Work()
+	r.workByMarket[j.homedAs.Rare] += float64(sign) * j.Work() * float64(j.homedAs.Each)
+	if j.homedAs.Steady {
+		r.workByMarket[balance.Steady] += float64(sign) * j.Work()
+	}
 	if !j.Saves {
 		r.Unsaved += float64(sign) * j.Work()
 	}

@@ -83,7 +83,7 @@ func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
 	}
 	sh := r.shapeByKey[key]
 	if sh == nil {
-		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags), hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
+		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags) | CommonBit, hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
 		r.shapeByKey[key] = sh
 		r.shapes = append(r.shapes, sh)
 		for _, c := range s.classList {
@@ -202,6 +202,10 @@ func (s *Grid) reach(c *Class) *reach {
 
 // Fits reports whether r has, or a factory could start, a pilot for j.
 func (s *Grid) Fits(j *Job, r *Region) bool {
+	return !j.Spots[r.Index].Choked && s.hasPilotFor(j, r)
+}
+
+func (s *Grid) hasPilotFor(j *Job, r *Region) bool {
 	return s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
 }
 

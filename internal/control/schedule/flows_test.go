@@ -1,0 +1,118 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+)
+
+// uplinks plays jobs that compute for 2 s and then upload. Each pilot sends one output at a time, and a region's pilots share its way out.
+type uplinks struct {
+	*rig
+	regions map[uint64]string  // by pilot
+	rates   map[string]float64 // by region
+	outputs map[uint64]int64   // by task
+
+	ended       map[uint64]float64 // when each task's last job committed
+	mostWaiting int                // outputs, after the first half minute
+}
+
+func newUplinks(t *testing.T, cfg Config, rates map[string]float64, regions ...string) *uplinks {
+	u := &uplinks{rig: newRig(t, cfg), regions: map[uint64]string{}, rates: rates, outputs: map[uint64]int64{}, ended: map[uint64]float64{}}
+	for _, region := range slices.Repeat(regions, 4) {
+		u.regions[u.join(Machine{Resources: Resources{Cores: 4}, Region: region})] = region
+	}
+	return u
+}
+
+func (u *uplinks) write(t Task, jobs int, bytes int64) uint64 {
+	id := u.submit(t, many(jobs, Job{})...)
+	u.outputs[id] = bytes
+	return id
+}
+
+func (u *uplinks) play(until float64) {
+	const step = 0.1
+	type attempt struct {
+		Binding
+		left, unsent float64
+	}
+	var live []*attempt
+	for now := 0.0; now < until && len(u.waiting)+len(live) > 0; now += step {
+		u.Advance(1 + now)
+		for _, b := range u.match() {
+			live = append(live, &attempt{b, 2, float64(u.outputs[b.ID.Task])})
+		}
+		heads, senders, waiting := map[uint64]*attempt{}, map[string]float64{}, 0
+		for _, a := range live {
+			if a.left -= step; a.left > 1e-6 {
+				continue
+			}
+			u.Storing(a.ID, u.outputs[a.ID.Task])
+			if waiting++; heads[a.Pilot] == nil {
+				heads[a.Pilot] = a
+				senders[u.regions[a.Pilot]]++
+			}
+		}
+		for pilot, a := range heads {
+			a.unsent -= step * u.rates[u.regions[pilot]] / senders[u.regions[pilot]]
+		}
+		if now > 30 {
+			u.mostWaiting = max(u.mostWaiting, waiting)
+		}
+		live = slices.DeleteFunc(live, func(a *attempt) bool {
+			if a.left > 1e-6 || a.unsent > 1000 {
+				return false
+			}
+			u.End(a.ID, &Usage{Computed: 2, Output: u.outputs[a.ID.Task]})
+			u.ended[a.ID.Task] = now
+			return true
+		})
+	}
+	u.audit()
+}
+
+func TestARegionWithASlowWayOutTakesOnlyWhatItCanSend(t *testing.T) {
+	for name, caps := range map[string]map[string]float64{"measured": nil, "capped": {"slow": 5e5}, "capped far too high": {"slow": 1e9}} {
+		t.Run(name, func(t *testing.T) {
+			for _, jobs := range []int{320, 500, 1000} {
+				u := newUplinks(t, Config{Links: caps}, map[string]float64{"fast": 1e9, "slow": 5e5}, "fast", "slow")
+				task := u.write(Task{User: "u"}, jobs, 4e5)
+				u.play(1000)
+				if best := float64(jobs) / (8 + 1.25); u.ended[task] > best+10 || u.mostWaiting > 32 {
+					t.Errorf("%d jobs took %.0f s, and could take %.0f; up to %d outputs waited", jobs, u.ended[task], best, u.mostWaiting)
+				}
+				t.Log(u.ended[task], u.mostWaiting)
+			}
+		})
+	}
+}
+
+func TestUploadsKeepToTheCapOfAFastLinkAndOtherJobsUseTheSlots(t *testing.T) {
+	u := newUplinks(t, Config{Links: map[string]float64{"a": 1e6}}, map[string]float64{"a": 1e9}, "a")
+	skim, plots := u.write(Task{User: "u"}, 250, 4e5), u.write(Task{User: "v"}, 400, 100)
+	u.play(1000)
+	if u.ended[skim] < 90 || u.ended[skim] > 110 || u.ended[plots] > 85 {
+		t.Errorf("100 s of the link took %.0f s, and the other task %.0f s", u.ended[skim], u.ended[plots])
+	}
+}
+
+func TestJobsGoOnStartingWhileNoUploadGetsThrough(t *testing.T) {
+	u := newUplinks(t, Config{}, nil, "a", "b")
+	u.write(Task{User: "u"}, 320, 4e5)
+	if u.play(25); len(u.waiting) > 0 {
+		t.Errorf("%d jobs wait beside idle slots", len(u.waiting))
+	}
+}
+
+func TestOnlyDeliveriesCountInARegionThatKeepsItsOutputs(t *testing.T) {
+	for delivered, want := range map[bool][2]int{false: {480, 520}, true: {60, 170}} {
+		u := newUplinks(t, Config{Links: map[string]float64{"thin": 5e5}}, map[string]float64{"fast": 1e9, "thin": 1e9}, "fast", "thin")
+		u.SetKeeps("thin", true)
+		u.write(Task{User: "u", Delivered: delivered}, 1000, 4e5)
+		u.play(1000)
+		thin := len(slices.DeleteFunc(u.running, func(b Binding) bool { return u.regions[b.Pilot] != "thin" }))
+		if thin < want[0] || thin > want[1] {
+			t.Errorf("delivered: %t; %d jobs ran behind the thin link, want %v", delivered, thin, want)
+		}
+	}
+}
