@@ -54,6 +54,7 @@ type (
 
 		Locate          []selection // or in place of either
 		Learn, Finished bool
+		Chunks          bool
 		Read            Ranges
 	}
 	reply struct {
@@ -195,6 +196,8 @@ func init() { //nolint:gochecknoinits // see above
 			r.Trees, err = trees(file, q.Size, q.Like)
 		case q.Locate != nil:
 			r.Located, err = locate(file, q.Size, q.Locate)
+		case q.Chunks:
+			r.Located, err = chunks(file, q.Size, q.Read)
 		case q.Learn:
 			r.Learned, err = learn(file, q.Size, q.Read, q.Finished)
 		default:

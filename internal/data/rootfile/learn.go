@@ -27,19 +27,11 @@ func learn(r io.ReaderAt, size int64, read Ranges, finished bool) (s selection, 
 		return s, err
 	}
 	read = read.Merge()
-	opened := func(key *riofs.Key) bool {
-		const folderFields = 30 // a reader may leave the spare room after them
-		data := recordOf(key)
-		if data.Offset += int64(key.KeyLen()); key.ClassName() == folderClass {
-			data.End = data.Offset + folderFields
-		}
-		return read.Cover(data)
-	}
 	wasRead := func(chunk Range) bool { // uproot leaves a page's checksum
 		return read.Cover(Range{chunk.Offset, max(chunk.End-pageChecksum, chunk.Offset+1)})
 	}
 	names, most, sure := map[string][]string{}, int64(0), false
-	eachObject(l.file, "", opened, func(path string, key *riofs.Key) {
+	eachObject(l.file, "", read.opened, func(path string, key *riofs.Key) {
 		o, failure := l.object(key)
 		if failure != nil {
 			err = failure

@@ -84,7 +84,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	cfg.StartTime, cfg.MountTime = cmp.Or(cfg.StartTime, pace.AnswerTime), cmp.Or(cfg.MountTime, 30*time.Second)
 	r := &Runner{cfg: cfg}
-	r.streams.Slack = cfg.StreamSlack
+	r.streams.Slack, r.streams.Layouts = cfg.StreamSlack, &r.counter
 	r.boxes = workdir.NewBoxes(cfg.Sandboxes, filepath.Join(cfg.Dir, "sent"), cfg.SoftwareBytes)
 	var err error
 	r.store, err = local.New(filepath.Join(cfg.Dir, "store"), cfg.SoftwareBytes, cfg.DiskBytes, cfg.KeepInputs)

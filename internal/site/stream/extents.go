@@ -22,6 +22,9 @@ const (
 	fetchers    = 16
 	// keptBytes is how much of what nobody waits for a run keeps.
 	keptBytes = 8 << 20
+	// guessBytes is about how much it fetches that has not been asked for, and staleBytes how much else may be read before that is let go.
+	guessBytes = 16 << 20
+	staleBytes = 64 << 20
 )
 
 // span is the bytes from start up to, and not including, end.
@@ -46,6 +49,7 @@ func (p part) rounded() part {
 // An extent is a part that is in memory, or on its way there.
 type extent struct {
 	part
+	ahead  bool // it was a guess when its fetch began
 	missed atomic.Bool
 	cancel context.CancelFunc
 	done   chan struct{} // closed when data and err are set
@@ -53,9 +57,9 @@ type extent struct {
 	err    error
 
 	// These are guarded by extents.mu.
-	users  int // its fetch is one
-	wanted bool
-	idle   *list.Element
+	users       int // its fetch is one, and so is a guess
+	idle, guess *list.Element
+	guessedAt   int64 // of extents.asked
 }
 
 func (e *extent) Write(p []byte) (int, error) {
@@ -69,7 +73,7 @@ func (e *extent) Missed(int64) { e.missed.Store(true) }
 // extents has what a run has just fetched, so that reads which overlap, or share a block, fetch it once.
 type extents struct {
 	ctx      context.Context
-	source   Source
+	source   Meter
 	buffers  *buffers
 	turns    chan struct{}
 	fetching sync.WaitGroup
@@ -78,12 +82,30 @@ type extents struct {
 	byInput   map[*api.Input][]*extent // in order, and apart
 	idle      list.List                // those with no user, the oldest first
 	idleBytes int
+	guesses   list.List // those that have yet to be asked for, the oldest first
+	guessed   int64
+	asked     int64 // bytes, so far
 }
 
 // hold returns the extents that cover the parts, and starts to fetch those that are new. They stay until release.
 func (x *extents) hold(parts []part) (held []*extent) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	held = x.cover(parts, false)
+	for _, e := range held {
+		x.endGuess(e)
+	}
+	for _, p := range parts {
+		x.asked += p.length()
+	}
+	for oldest := x.guesses.Front(); oldest != nil && x.asked-oldest.Value.(*extent).guessedAt > staleBytes; oldest = x.guesses.Front() {
+		x.endGuess(oldest.Value.(*extent))
+	}
+	return held
+}
+
+// cover is the part of hold that a guess does too. It needs x.mu.
+func (x *extents) cover(parts []part, ahead bool) (held []*extent) {
 	for _, p := range joined(parts) {
 		for p.length() > 0 {
 			all := x.byInput[p.input]
@@ -93,7 +115,7 @@ func (x *extents) hold(parts []part) (held []*extent) {
 				if i < len(all) {
 					end = min(end, all[i].start)
 				}
-				all = slices.Insert(all, i, x.start(part{p.input, span{p.start, end}}))
+				all = slices.Insert(all, i, x.start(part{p.input, span{p.start, end}}, ahead))
 				x.byInput[p.input] = all
 			}
 			e := all[i]
@@ -126,9 +148,9 @@ func find(all []*extent, offset int64) (i int, found bool) {
 	return i, i < len(all) && all[i].start <= offset
 }
 
-func (x *extents) start(p part) *extent {
+func (x *extents) start(p part, ahead bool) *extent {
 	ctx, cancel := context.WithCancel(x.ctx)
-	e := &extent{part: p, cancel: cancel, done: make(chan struct{}), users: 1}
+	e := &extent{part: p, ahead: ahead, cancel: cancel, done: make(chan struct{}), users: 1}
 	x.fetching.Go(func() {
 		defer cancel()
 		e.err = x.fetch(ctx, e)
@@ -151,7 +173,11 @@ func (x *extents) fetch(ctx context.Context, e *extent) error {
 		return ctx.Err()
 	}
 	e.data = x.buffers.get(e.length())
-	err := x.source.Copy(ctx, e, e.input, e.start, e.length())
+	fetch := x.source.Copy
+	if e.ahead {
+		fetch = x.source.Fetch
+	}
+	err := fetch(ctx, e, e.input, e.start, e.length())
 	if err == nil && int64(len(e.data)) != e.length() {
 		return io.ErrUnexpectedEOF
 	}
@@ -163,22 +189,28 @@ func (x *extents) release(held []*extent) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, e := range held {
-		if x.leave(e); e.users == 1 && !e.wanted && !closed(e.done) {
+		if x.leave(e); e.users == 1 && !closed(e.done) {
 			x.unlist(e)
 			e.cancel()
 		}
 	}
 }
 
-// want fetches a part that nobody has asked for yet.
-func (x *extents) want(p part) {
-	held := x.hold([]part{p})
+// want fetches parts that are likely to be asked for, and keeps them until they are.
+func (x *extents) want(parts ...part) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	for _, e := range held {
-		e.wanted = true
-		x.leave(e)
+	for _, e := range x.cover(parts, true) {
+		x.endGuess(e)
+		e.guess, e.guessedAt, x.guessed = x.guesses.PushBack(e), x.asked, x.guessed+e.length()
 	}
+}
+
+// mayGuess returns how many more bytes may be wanted.
+func (x *extents) mayGuess() int64 {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return guessBytes - x.guessed
 }
 
 func closed(c <-chan struct{}) bool {
@@ -191,6 +223,14 @@ func closed(c <-chan struct{}) bool {
 }
 
 // The rest need x.mu.
+
+func (x *extents) endGuess(e *extent) {
+	if e.guess != nil {
+		x.guesses.Remove(e.guess)
+		e.guess, x.guessed = nil, x.guessed-e.length()
+		x.leave(e)
+	}
+}
 
 func (x *extents) leave(e *extent) {
 	e.users--

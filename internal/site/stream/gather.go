@@ -82,6 +82,9 @@ func (g *gathering) await(ctx context.Context) error {
 }
 
 func (g *gathering) wait(ctx context.Context, e *extent) (err error) {
+	if e.ahead && !closed(e.done) {
+		defer g.resp.run.extents.source.Stall()()
+	}
 	select {
 	case <-e.done:
 		err = e.err
@@ -166,8 +169,8 @@ func (h *handle) read(offset, length int64) part {
 	return part{h.input, span{offset, offset + min(length, size-offset)}}
 }
 
-// follow notes a read, and fetches ahead of a program that reads straight on.
-func (h *handle) follow(x *extents, s span) {
+// follow notes a read, and fetches ahead of a program that reads straight on. It reports whether this one does.
+func (h *handle) follow(x *extents, s span) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s.start < h.streak.end-extentBytes || s.start > h.streak.end+grain/4 {
@@ -175,13 +178,23 @@ func (h *handle) follow(x *extents, s span) {
 	}
 	h.streak.end = max(h.streak.end, s.end)
 	if h.streak.length() < streakBytes || s.length() > extentBytes { // a longer read is fetched many pieces at once as it is
-		return
+		return false
 	}
 	const step = streakBytes / 4
 	from, to := max(h.guessed, h.streak.end), (h.streak.end+min(h.streak.length()/4, mostGuessed))/step*step
 	if from < to {
 		h.guessed = to
 		x.want(h.read(from, to-from))
+	}
+	return true
+}
+
+// abandon notes that its reader may have given up, so that a next run finds more in the caches. There need be no handle.
+func (h *handle) abandon(m Meter) {
+	if h != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		m.Abandon(h.input, h.streak.start, h.streak.length(), h.input.GetFile().GetSize()-h.streak.end)
 	}
 }
 

@@ -18,6 +18,7 @@ type bench struct {
 	*Session
 	t       *testing.T
 	data    []byte
+	meter   unmetered
 	hook    atomic.Pointer[func(ctx context.Context, offset int64) error]
 	fetched atomic.Int64
 	touched atomic.Int64
@@ -29,8 +30,9 @@ func newBench(t *testing.T, size int, slack time.Duration) *bench {
 	b, server := &bench{t: t, data: make([]byte, size)}, &Server{Slack: slack}
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(b.data)
 	t.Cleanup(server.Close)
+	b.meter.Source = b
 	var err error
-	b.Session, err = server.Open([]*api.Input{{File: &api.File{Path: "run/a b%?.root", Size: int64(size), Adler32: new(uint32(0xabc))}}}, 0, b)
+	b.Session, err = server.Open([]*api.Input{{File: &api.File{Path: "run/a b%?.root", Size: int64(size), Adler32: new(uint32(0xabc))}}}, 0, &b.meter)
 	b.must(err)
 	t.Cleanup(b.Close)
 	b.Touched = func(_ *api.File, _, length int64) { b.touched.Add(length) }
@@ -149,6 +151,9 @@ func TestOnlyAReaderThatGoesStraightOnIsReadAheadOf(t *testing.T) {
 				b.check(span{at, at + 100}, span{at + 100, at + piece})
 			}
 			x.fetching.Wait()
+			if waitedFor := b.fetched.Load() - b.meter.ahead.Load(); c.stride == piece && waitedFor > streakBytes {
+				t.Errorf("%d bytes count as waited for", waitedFor)
+			}
 			if got := b.fetched.Load(); got < c.least || got > c.most || b.touched.Load() != c.upTo/c.stride*piece {
 				t.Errorf("fetched %d bytes, and noted %d", got, b.touched.Load())
 			}

@@ -117,7 +117,8 @@ type file struct {
 // openFile is a handle, and the run that opened it.
 type openFile struct {
 	handle
-	run *run
+	run   *run
+	sight *sight
 }
 
 var _ interface {
@@ -140,7 +141,7 @@ func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		return nil, 0, unix.ENOENT
 	}
 	r.noteFile(f.input, +1)
-	return &openFile{handle{input: f.input}, r}, f.mount.flags, 0
+	return &openFile{handle{input: f.input}, r, f.session.sight(f.input)}, f.mount.flags, 0
 }
 
 // Flush declines, so that closing a file never waits for the pilot.
@@ -162,7 +163,9 @@ func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset
 	defer r.requests.Done()
 	g := resp.gather([]part{p}, aheadBytes)
 	defer g.close()
-	h.follow(&r.extents, p.span)
+	if !h.follow(&r.extents, p.span) {
+		open.(*openFile).sight.follow(r, f.session.server.Layouts, p.span)
+	}
 	if g.await(ctx) != nil || ctx.Err() != nil || resp.isLate() {
 		if caller, _ := fuse.FromContext(ctx); f.mount.interrupted(g, caller.Pid) {
 			r.extents.want(p) // or a reader with a timer would never get it

@@ -120,6 +120,9 @@ func TestShortWaitsForOneFileAddUp(t *testing.T) {
 		b.stall(patience * 2 / 3)
 		b.prints(`timeout 2 cat "$0" >/dev/null; echo $?`, "124")
 		b.settles(ErrGaveUp)
+		if b.meter.abandoned.Load() == 0 {
+			b.t.Error("a next run would get no further")
+		}
 	})
 }
 

@@ -142,6 +142,9 @@ func (r *run) judge(resp *response, taken bool) {
 	}
 	delete(r.open, resp)
 	defer resp.handle.earlier(resp.soFar())
+	if !taken {
+		resp.handle.abandon(r.extents.source)
+	}
 	switch {
 	case taken:
 		if resp.asked.ranges != "" && resp.began.After(r.dropped[resp.asked].Add(-patience)) {

@@ -37,7 +37,7 @@ func rigThatDemands(t *testing.T, whole bool) *rig {
 	r, server := &rig{t: t, script: make(chan func(io.Writer), 1)}, &Server{}
 	t.Cleanup(server.Close)
 	var err error
-	if r.Session, err = server.Open([]*api.Input{{File: &api.File{Path: "a", Size: 1 << 30}}}, 0, r); err != nil {
+	if r.Session, err = server.Open([]*api.Input{{File: &api.File{Path: "a", Size: 1 << 30}}}, 0, &unmetered{Source: r}); err != nil {
 		t.Fatal(err)
 	}
 	r.Whole = whole

@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/rootfile"
 )
 
 // patience is the shortest stall after which a reader that hangs up is taken to
@@ -44,10 +45,22 @@ type Source interface {
 	Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error
 }
 
+// A Meter is a Source whose Copy counts as its program's wait.
+type Meter interface {
+	Source
+	// Fetch is Copy for what nobody waits for yet, and Stall counts a wait for that.
+	Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error
+	Stall() (end func())
+	// Abandon notes that a reader which had got so many bytes from offset on has left the rest.
+	Abandon(in *api.Input, offset, got, left int64)
+}
+
 // Server serves the sessions of one pilot. The zero value is ready, and listens from the first Open on.
 type Server struct {
 	// Slack lengthens the stalls and pauses that count as holding a read up.
 	Slack time.Duration
+	// Layouts, if set, tells where the columns of ROOT files lie, so that those which are read as files are fetched ahead.
+	Layouts *rootfile.Reader
 
 	buffers buffers
 	writers sync.Pool
@@ -72,17 +85,18 @@ type Session struct {
 	secret string
 	inputs []*api.Input
 	first  int
-	source Source
+	source Meter
 
 	expected []*api.Input // see Expect
 	root     *rootServer  // nil unless its URLs are root://
 
-	mu  sync.Mutex
-	run *run // nil between runs
+	mu     sync.Mutex
+	run    *run     // nil between runs
+	sights []*sight // the latest first
 }
 
 // Open gives inputs URLs that only the caller knows, until Close. They are numbered from first.
-func (s *Server) Open(inputs []*api.Input, first int, source Source) (*Session, error) {
+func (s *Server) Open(inputs []*api.Input, first int, source Meter) (*Session, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.http == nil {

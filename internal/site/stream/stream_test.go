@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +40,21 @@ func (m *memory) Copy(ctx context.Context, w io.Writer, _ *api.Input, offset, le
 	return err
 }
 
+// unmetered makes a Meter of a Source.
+type unmetered struct {
+	Source
+	ahead, abandoned atomic.Int64
+}
+
+func (u *unmetered) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	u.ahead.Add(length)
+	return u.Copy(ctx, w, in, offset, length)
+}
+
+func (*unmetered) Stall() func() { return func() {} }
+
+func (u *unmetered) Abandon(_ *api.Input, _, got, _ int64) { u.abandoned.Store(got) }
+
 func touch(blocks map[int64]bool, s span) {
 	for b := s.start / content.BlockSize; b <= (s.end-1)/content.BlockSize; b++ {
 		blocks[b] = true
@@ -50,7 +66,7 @@ func open(t *testing.T, size int) (*Session, *memory) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(m.data)
 	var server Server
 	t.Cleanup(server.Close)
-	s, err := server.Open([]*api.Input{{File: &api.File{Path: "run/a b:c;%.root", Size: int64(size)}}}, 0, m)
+	s, err := server.Open([]*api.Input{{File: &api.File{Path: "run/a b:c;%.root", Size: int64(size)}}}, 0, &unmetered{Source: m})
 	if err != nil {
 		t.Fatal(err)
 	}

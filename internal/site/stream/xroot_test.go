@@ -73,7 +73,7 @@ func TestRootRequests(t *testing.T) {
 	const size = 5<<20 + 3
 	b := newBench(t, size, time.Hour)
 	c, f := b.openRoot()
-	stranger, err := b.server.Open(b.inputs, 0, b)
+	stranger, err := b.server.Open(b.inputs, 0, &b.meter)
 	b.must(err)
 	path, stat := []byte(c.path), []byte("0 5242883 16 0\x00")
 	vector := [][]byte{words(f, 10, 0, size-10), words(f, 0, 0, 9), words(f, 2097136, 0, 1), words(f, 5, 0, 3)}

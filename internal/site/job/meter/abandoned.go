@@ -38,6 +38,11 @@ func (a *abandoned) note(in *api.Input, offset, got, left int64) {
 	a.inputs[in] = true
 }
 
+// Abandon is for a program that has read with many requests, and left off.
+func (m *Meter) Abandon(in *api.Input, offset, got, left int64) {
+	m.Abandoned.note(in, offset, got, left)
+}
+
 // Reach is how many inputs have had a read break off.
 func (a *abandoned) Reach() int {
 	a.mu.Lock()
