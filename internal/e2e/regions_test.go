@@ -60,8 +60,8 @@ func TestOutputsCommitAndAreReadWithinTheirRegion(t *testing.T) {
 	if link := network.Counts()["r0"]; link.In+link.Out > size/2 {
 		t.Errorf("the region's link carried %+v", link)
 	}
-	for job := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(skim, 10, 64)), "") {
-		if regions := outcomes(job.Job, api.Outcome_OUTCOME_SUCCEEDED)[0].GetStored().GetRegions(); !slices.Equal(regions, []string{"r0"}) {
+	for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(skim, 10, 64)), "") {
+		if regions := outcomes(must(job, err).Job, api.Outcome_OUTCOME_SUCCEEDED)[0].GetStored().GetRegions(); !slices.Equal(regions, []string{"r0"}) {
 			t.Errorf("an output is recorded in %q", regions)
 		}
 	}
