@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -224,7 +225,7 @@ func (m *Manifest) buffer() []byte { return make([]byte, min(m.Size, 256<<10)) }
 
 // finish copies the rest of the file, whose first done bytes hasher has seen.
 func (f File) finish(w io.Writer, r io.Reader, hasher *blake3.Hasher, done int64, buf []byte) error {
-	n, err := io.CopyBuffer(io.MultiWriter(w, hasher), io.LimitReader(r, f.Size-done), buf)
+	n, err := io.CopyBuffer(io.MultiWriter(onOneCore{hasher}, w), io.LimitReader(r, f.Size-done), buf)
 	if err == nil && done+n < f.Size {
 		err = io.ErrUnexpectedEOF
 	}
@@ -240,4 +241,14 @@ func (f File) finish(w io.Writer, r io.Reader, hasher *blake3.Hasher, done int64
 // Copy copies the file's bytes from r, and then fails with ErrCorrupt if they were wrong.
 func (f File) Copy(w io.Writer, r io.Reader) error {
 	return f.finish(w, r, blake3.New(32, nil), 0, nil)
+}
+
+// onOneCore gives a hasher so little at a time that it starts no goroutines, whose waking costs more than a buffer's hashing.
+type onOneCore struct{ hasher *blake3.Hasher }
+
+func (h onOneCore) Write(p []byte) (int, error) {
+	for part := range slices.Chunk(p, 48<<10) {
+		_, _ = h.hasher.Write(part) // cannot fail
+	}
+	return len(p), nil
 }

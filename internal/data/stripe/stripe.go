@@ -14,6 +14,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/platform/dial"
 )
 
 const (
@@ -32,6 +34,9 @@ const (
 	window     = 256
 	allWindows = 16 * window
 
+	// A reader is woken for so many frames, and otherwise finds what there is at its next sign of life.
+	wakeFor = 4
+
 	// signOfLife is how often a reader that waits for one lane is told that the others are moving.
 	signOfLife = 300 * time.Millisecond
 )
@@ -48,10 +53,20 @@ type splitter struct {
 	failure atomic.Pointer[error] // of the source
 }
 
-// deal fills buf with the next frame.
+// deal fills buf with the next frames.
 func (s *splitter) deal(buf []byte) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for n := 0; n < len(buf); {
+		frame, err := s.frame(buf[n : n+frameHeader+frameData])
+		if n += len(frame); err != nil || len(frame) < frameHeader+frameData {
+			return buf[:n], err
+		}
+	}
+	return buf, nil
+}
+
+func (s *splitter) frame(buf []byte) ([]byte, error) {
 	if s.err != nil {
 		return nil, s.err
 	}
@@ -74,21 +89,36 @@ func (s *splitter) deal(buf []byte) ([]byte, error) {
 	return buf[:frameHeader+n], nil
 }
 
-// A lane reads its share of the frames.
+// A lane reads its share of the frames, a run at a time. Each run reaches its connection in one write.
 type lane struct {
-	from      *splitter
-	buf, rest []byte
+	from            *splitter
+	conn            *dial.Batched // or nil
+	buf, rest, wire []byte
 }
 
-func (s *splitter) lane() *lane { return &lane{from: s, buf: make([]byte, frameHeader+frameData)} }
+func (s *splitter) lane(run int, conn *dial.Batched) *lane {
+	size := run * (frameHeader + frameData)
+	return &lane{from: s, conn: conn, buf: make([]byte, size), wire: make([]byte, size+size/64)}
+}
 
+// Read relies on its caller having written all that it read before.
 func (l *lane) Read(p []byte) (n int, err error) {
 	if len(l.rest) == 0 {
-		l.rest, err = l.from.deal(l.buf)
+		if l.conn != nil {
+			if err := l.conn.Flush(); err != nil {
+				return 0, err
+			}
+		}
+		if l.rest, err = l.from.deal(l.buf); err != nil {
+			return 0, err
+		}
+		if l.conn != nil {
+			l.conn.Hold(l.wire)
+		}
 	}
 	n = copy(p, l.rest)
 	l.rest = l.rest[n:]
-	return n, err
+	return n, nil
 }
 
 // buffers is the memory of the joiners of one Server or Transport.
@@ -106,11 +136,12 @@ type joiner struct {
 	moved   atomic.Bool
 	buffers *buffers
 
-	mu     sync.Mutex
-	room   sync.Cond // next has advanced, or ctx has ended
-	next   uint64
-	frames map[uint64][]byte
-	ready  chan struct{} // frame next may be there
+	mu       sync.Mutex
+	room     sync.Cond // next has advanced, or ctx has ended
+	next     uint64
+	frames   map[uint64][]byte
+	ready    chan struct{} // frame next may be there
+	lastSeen bool
 
 	frame, rest []byte // the reader's own
 	ended       bool
@@ -170,7 +201,8 @@ func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.frames[number] = buf[:size]
-	if number == j.next {
+	j.lastSeen = j.lastSeen || size < frameData
+	if j.frames[j.next] != nil && (j.frames[j.next+wakeFor-1] != nil || j.lastSeen || j.next == 0 || j.buffers.window() < wakeFor) {
 		select {
 		case j.ready <- struct{}{}:
 		default:
@@ -198,8 +230,11 @@ func (j *joiner) Read(p []byte) (int, error) {
 			}
 		}
 	}
-	n := copy(p, j.rest)
-	j.rest = j.rest[n:]
+	n := 0
+	for n < len(p) && (len(j.rest) > 0 || !j.ended && j.advance()) { // all that is ready, so that what follows works in fewer steps
+		more := copy(p[n:], j.rest)
+		n, j.rest = n+more, j.rest[more:]
+	}
 	return n, nil
 }
 

@@ -3,6 +3,7 @@ package stripe
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -12,6 +13,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/platform/dial"
 )
 
 const (
@@ -23,6 +26,12 @@ const (
 	mostLanes = 24
 	// allLanes bounds a Transport's. With many transfers at once, their own connections fill the path.
 	allLanes = 64
+	// An upload opens a lane each laneGap until its server first answers, and so one for each millisecond of the round trip.
+	// That is enough for 2 GB/s. More would only keep bytes waiting in sockets until the processors' caches had lost them.
+	laneGap = time.Millisecond
+	// An upload's lanes take one more frame at a time for each runBytes of it, so that they still end together.
+	runBytes   = 24 << 20
+	longestRun = 4
 
 	// linger lets the lanes of a finished transfer end by themselves, which keeps their connections for the next.
 	linger = 2 * time.Second
@@ -66,7 +75,7 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	case r.Body == nil || r.Body == http.NoBody:
 		return t.next.RoundTrip(r)
 	}
-	return t.upload(r, lanes)
+	return t.upload(r, lanes, int(min(1+expected/runBytes, longestRun)))
 }
 
 // lane makes one lane of the request main, once there is room for it, unless over is closed first. It gives use a successful answer.
@@ -185,14 +194,15 @@ type upload struct {
 	frames   splitter
 	offered  chan struct{}
 	reads    int
+	run      int // frames that a lane takes at once
 	open     atomic.Bool
 	striped  atomic.Bool
 	handOver func() // the request has sent all that it will
 	handed   chan struct{}
 }
 
-func (t *Transport) upload(r *http.Request, lanes int) (*http.Response, error) {
-	u := &upload{source: r.Body, frames: splitter{source: r.Body}, offered: make(chan struct{}), handed: make(chan struct{})}
+func (t *Transport) upload(r *http.Request, lanes, run int) (*http.Response, error) {
+	u := &upload{run: run, source: r.Body, frames: splitter{source: r.Body}, offered: make(chan struct{}), handed: make(chan struct{})}
 	offer := sync.OnceFunc(func() { close(u.offered) })
 	u.handOver = sync.OnceFunc(func() { close(u.handed) })
 	ctx, fail := context.WithCancelCause(r.Context())
@@ -208,10 +218,17 @@ func (t *Transport) upload(r *http.Request, lanes int) (*http.Response, error) {
 	over := make(chan struct{})
 	defer close(over)
 	laneCtx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
-	for range lanes {
+	for i := range lanes {
 		go func() {
+			if i > 0 {
+				select {
+				case <-u.offered:
+					return
+				case <-time.After(time.Duration(i) * laneGap):
+				}
+			}
 			body := &uploadLane{upload: u}
-			if err := t.lane(laneCtx, u.main, over, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
+			if err := t.lane(httptrace.WithClientTrace(laneCtx, &httptrace.ClientTrace{GotConn: body.gotConn}), u.main, over, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
 				// The server's own reason, such as a full disk, may be on its way.
 				time.AfterFunc(linger, func() { fail(err) })
 			}
@@ -277,7 +294,15 @@ func (u *upload) Close() error {
 
 type uploadLane struct {
 	upload *upload
+	conn   atomic.Pointer[dial.Batched]
 	frames *lane
+}
+
+func (l *uploadLane) gotConn(info httptrace.GotConnInfo) {
+	if secure, ok := info.Conn.(*tls.Conn); ok {
+		conn, _ := secure.NetConn().(*dial.Batched)
+		l.conn.Store(conn)
+	}
 }
 
 func (l *uploadLane) Read(p []byte) (int, error) {
@@ -287,7 +312,7 @@ func (l *uploadLane) Read(p []byte) (int, error) {
 		if !u.striped.Load() {
 			return 0, io.EOF
 		}
-		l.frames = u.frames.lane()
+		l.frames = u.frames.lane(u.run, l.conn.Load())
 	}
 	return l.frames.Read(p)
 }

@@ -84,8 +84,18 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 // Bulk returns a new HTTP/1.1 transport, on which each request has a connection to itself.
 // It sets no limit on a stalled response; the caller does.
 func (d *Dialer) Bulk(role api.Role) *http.Transport {
+	dial := d.DialContext
+	if role == api.Role_ROLE_STORE { // to which bodies are striped
+		dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := d.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return &Batched{Conn: conn}, nil
+		}
+	}
 	return &http.Transport{
-		DialContext:         d.DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     d.TLS(role),
 		TLSHandshakeTimeout: connectTimeout,
 		MaxIdleConnsPerHost: 256,
