@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,9 @@ func (g *grid) machine(link *rate.Limiter) *machine {
 	m, transport := &machine{grid: g}, g.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := g.Matchmaker.Dialer.DialContext(ctx, network, address)
+		if slices.ContainsFunc(g.stores, func(s *testStore) bool { return s.Address == address && s.Region == "r0" }) {
+			return conn, err
+		}
 		return linkedConn{conn, link, &m.crossed}, err
 	}
 	g.t.Cleanup(transport.CloseIdleConnections)
@@ -54,6 +58,7 @@ func (c linkedConn) Write(p []byte) (int, error) {
 func (m *machine) post(name string, size int) {
 	object := fmt.Sprintf("task/%p/%s/", m, name)
 	letter := m.outbox.Letter(parceltest.Files{"f": parceltest.Noise(object, size)}.Parcel(m.t))
+	letter.ToCentre = name == "far"
 	var running sync.WaitGroup
 	m.t.Cleanup(running.Wait)
 	running.Go(func() {
@@ -111,4 +116,15 @@ func TestNoUploadHoldsUpMuchSmallerOnesOrWaitsForOneThatFitsNowhere(t *testing.T
 	waittest.Until(t, "it is refused", func() bool { return m.crossed.Load() > crossed+800_000 })
 	m.post("fits", 100_000)
 	m.await(1_680_000)
+}
+
+func TestWhatStaysInTheRegionDoesNotWaitForTheLink(t *testing.T) {
+	t.Parallel()
+	m := newGrid(t, patient(Config{}), "c0", "c1", "r0-a", "r0-b").machine(newLink(50_000))
+	m.post("far", 1_500_000)
+	waittest.Until(t, "it is under way", func() bool { return m.crossed.Load() > 20_000 })
+	m.post("near", 1_000_000)
+	if m.await(1); m.stored.Load() != 1_000_000 {
+		t.Error("it waited")
+	}
 }

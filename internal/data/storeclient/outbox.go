@@ -24,6 +24,7 @@ const (
 //
 // They go in the order in which they came or, under notice, the smallest first. More than one is under way only if together they
 // are no more than the machine has finished in the last beat: then it is the round trips that bound them, and not a link.
+// Those that stay in the region, those for the centre and those for other regions take turns apart, since different links bound them.
 type Outbox struct {
 	client *Client
 	way    *way
@@ -34,8 +35,9 @@ type Outbox struct {
 }
 
 type finished struct {
-	at    time.Time
-	bytes int64
+	at       time.Time
+	bytes    int64
+	distance placement.Distance
 }
 
 // NewOutbox returns the outbox of a machine at a site. underNotice says whether the machine has been told to leave.
@@ -56,8 +58,9 @@ type Letter struct {
 	sent atomic.Int64
 
 	// These are under the box's lock. A letter that is between two tries is neither waiting nor going.
-	waiting chan struct{} // closed at its turn
-	going   bool
+	waiting  chan struct{} // closed at its turn
+	going    bool
+	distance placement.Distance
 }
 
 // Letter prepares an upload.
@@ -76,8 +79,7 @@ func (l *Letter) Put(ctx context.Context, capability, object string, tried func(
 	if u.tried = tried; l.Parcel.Size <= unqueued {
 		return u.run(ctx)
 	}
-	o.change(func() { o.letters = append(o.letters, l) })
-	defer o.change(func() { o.letters = slices.DeleteFunc(o.letters, func(other *Letter) bool { return other == l }) })
+	defer l.post()()
 	defer o.way.use(capability)()
 	u.turn, u.pace = l.turn, func(ctx context.Context, body io.ReadCloser, from int64) io.ReadCloser {
 		return &paced{body, ctx, l, from}
@@ -85,10 +87,30 @@ func (l *Letter) Put(ctx context.Context, capability, object string, tried func(
 	return u.run(ctx)
 }
 
+// Abroad calls send, which gives the parcel to some server of another region and says whether it did, in its turn.
+func (l *Letter) Abroad(ctx context.Context, send func() bool) bool {
+	if l.Parcel.Size <= unqueued {
+		return send()
+	}
+	defer l.post()()
+	over := l.turn(ctx, placement.Foreign)
+	sent := send()
+	over(sent)
+	return sent
+}
+
+func (l *Letter) post() (remove func()) {
+	o := l.box
+	o.change(func() { o.letters = append(o.letters, l) })
+	return func() {
+		o.change(func() { o.letters = slices.DeleteFunc(o.letters, func(other *Letter) bool { return other == l }) })
+	}
+}
+
 // turn waits until one try may begin. A letter gives its turn up between tries, so one that no store takes holds up no other.
-func (l *Letter) turn(ctx context.Context) (over func(stored bool)) {
+func (l *Letter) turn(ctx context.Context, distance placement.Distance) (over func(stored bool)) {
 	o, given := l.box, make(chan struct{})
-	o.change(func() { l.waiting = given })
+	o.change(func() { l.waiting, l.distance = given, distance })
 	select {
 	case <-given:
 	case <-ctx.Done(): // and so the try fails at once
@@ -96,7 +118,7 @@ func (l *Letter) turn(ctx context.Context) (over func(stored bool)) {
 	return func(stored bool) {
 		o.change(func() {
 			if l.waiting, l.going = nil, false; stored {
-				o.finished = append(o.finished, finished{time.Now(), l.Parcel.Size})
+				o.finished = append(o.finished, finished{time.Now(), l.Parcel.Size, distance})
 			} else {
 				l.sent.Store(0)
 			}
@@ -111,9 +133,9 @@ func (o *Outbox) change(edit func()) {
 	edit()
 	beat := o.client.beat()
 	o.finished = slices.DeleteFunc(o.finished, func(f finished) bool { return time.Since(f.at) > beat })
-	var window int64
+	var window [placement.Foreign + 1]int64
 	for _, f := range o.finished {
-		window += f.bytes
+		window[f.distance] += f.bytes
 	}
 	if o.way.underNotice() {
 		slices.SortStableFunc(o.letters, func(a, b *Letter) int { return cmp.Compare(a.Parcel.Size, b.Parcel.Size) })
@@ -125,12 +147,12 @@ func (o *Outbox) change(edit func()) {
 		}
 		var beside int64
 		for _, other := range going {
-			if size := other.Parcel.Size; size < dwarfs*l.Parcel.Size && l.Parcel.Size < dwarfs*size {
+			if size := other.Parcel.Size; other.distance == l.distance && size < dwarfs*l.Parcel.Size && l.Parcel.Size < dwarfs*size {
 				beside += size
 			}
 		}
-		if beside > 0 && beside+l.Parcel.Size > window {
-			window = 0 // or later ones could keep it waiting for ever
+		if beside > 0 && beside+l.Parcel.Size > window[l.distance] {
+			window[l.distance] = 0 // or later ones could keep it waiting for ever
 			continue
 		}
 		close(l.waiting)

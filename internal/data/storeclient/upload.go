@@ -38,7 +38,7 @@ type upload struct {
 
 	// An Outbox sets these.
 	tried func(broke bool)
-	turn  func(context.Context) (over func(stored bool))
+	turn  func(context.Context, placement.Distance) (over func(stored bool))
 	pace  func(ctx context.Context, body io.ReadCloser, from int64) io.ReadCloser
 
 	sentTo sync.Map // by address
@@ -49,7 +49,7 @@ func newUpload(c *Client, capability, object string, p *parcel.Parcel) *upload {
 	return &upload{
 		Client: c, capability: capability, object: object, parcel: p, query: Query(object, p.Hash), near: c.Region,
 		tried: func(bool) {},
-		turn:  func(context.Context) func(bool) { return func(bool) {} },
+		turn:  func(context.Context, placement.Distance) func(bool) { return func(bool) {} },
 		pace:  func(_ context.Context, body io.ReadCloser, _ int64) io.ReadCloser { return body },
 	}
 }
@@ -64,7 +64,7 @@ func (u *upload) run(ctx context.Context) (*api.Stored, error) {
 	stored := &api.Stored{}
 	order := func(d *api.Directory) []*api.Node { return placement.Order(d, u.near, u.object) }
 	err := u.try(ctx, order, func(t *try) error {
-		over := u.turn(ctx)
+		over := u.turn(ctx, placement.To(t.store, u.Region))
 		answer, err := u.racer.Race(ctx, Transfer{
 			From: u.near, Size: u.parcel.Size, Token: u.capability, Patience: t.patience, LateAfter: 2 * LateAfter(t.patience),
 			Send: func(ctx context.Context, store *api.Node, p *Progress) ([]byte, error) {

@@ -24,7 +24,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	succeeded := didItsWork(report)
 	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
 	defer cancel(nil)
-	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result.Parcel) {
+	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result) {
 		return
 	}
 	hold := p.leastHold()
@@ -33,7 +33,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
-	result.ToCentre = report.GetPart() != nil
+	result.ToCentre = report.GetPart() != nil && b.GetPiece().GetToStores()
 	stored, err := result.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), func(broke bool) { p.health.noteTry(b.GetId(), broke) })
 	switch {
 	case err == nil:
@@ -72,9 +72,9 @@ func (p *Pilot) longestHold() time.Duration {
 
 // cachePart puts a piece's part on the caches of its job's home, where the merge will run, or else on the pilot's own.
 // After a notice the link gets only half of the time. It reports whether any took it, and notes which.
-func (p *Pilot) cachePart(ctx context.Context, b *api.Binding, part *api.Part, result *parcel.Parcel) bool {
+func (p *Pilot) cachePart(ctx context.Context, b *api.Binding, part *api.Part, result *storeclient.Letter) bool {
 	put := func(ctx context.Context, region string, caches []*api.Node) bool {
-		err := p.checkpoints.PutPart(ctx, b.GetCheckpointCapability(), b.GetId(), region, caches, result)
+		err := p.checkpoints.PutPart(ctx, b.GetCheckpointCapability(), b.GetId(), region, caches, result.Parcel)
 		if err != nil {
 			p.log.Info("a region's caches did not take a piece's outputs", "region", region, "error", err)
 			return false
@@ -85,7 +85,7 @@ func (p *Pilot) cachePart(ctx context.Context, b *api.Binding, part *api.Part, r
 	if home := b.GetPiece().GetHome(); home != "" && home != p.uplink.region {
 		crossing, cancel := p.notice.forJobs().Before(ctx, 0.5)
 		defer cancel(nil)
-		if put(crossing, home, b.GetPiece().GetCaches()[home].GetNodes()) {
+		if result.Abroad(crossing, func() bool { return put(crossing, home, b.GetPiece().GetCaches()[home].GetNodes()) }) {
 			return true
 		}
 	}
