@@ -117,7 +117,7 @@ func TestASecondCopyDoesNotPushOutAnOnlyCopyThatIsInUse(t *testing.T) {
 	g.SetTraffic("b", Traffic{Capacity: 26 * gib})
 	g.hold("a", span(0, 24)...)
 	g.hold("b", span(100, 124)...)
-	g.readBefore(30, span(0, 24))
+	g.readBefore(80, span(0, 24))
 	g.readBefore(4, span(100, 124))
 	if staged := g.idleFor(day / 2); len(staged) > 0 {
 		t.Errorf("ordered %v", staged)
