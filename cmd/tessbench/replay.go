@@ -64,6 +64,7 @@ func newReplayCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&o.Keep, "keep", false, "leave the nodes' disks behind")
 	cmd.Flags().Uint64Var(&o.MaxQueued, "max-queued", 0, "admit only so many queued `jobs`, to test overload (default: the grid's limit)")
 	cmd.Flags().IntVar(&o.ExitOnSave, "exit-on-save", 0, "have one task in `N` exit 85 and restart at each save (default: all save on a signal)")
+	cmd.Flags().BoolVar(&o.DeliverAll, "deliver", false, "deliver every task to a folder, and have the stores drop their copies of every other one")
 	cmd.Flags().BoolVar(&o.LearnColumns, "learn-columns", false, "submit tasks without --columns, so that the grid must learn them")
 	cmd.Flags().Float64Var(&limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
 	return cmd

@@ -23,7 +23,7 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
 	run(t, "go", "build", "-buildvcs=false", "-o", binary, ".")
 	run(t, binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
-	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--limit", "400") // speed is not what is tested
+	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--deliver", "--limit", "400") // speed is not what is tested
 	run(t, binary, "plot", out)
 
 	var report check.Report
@@ -31,7 +31,7 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 		t.Fatal(err)
 	}
 	results, _ := os.ReadDir(filepath.Join(out, "results"))
-	if report.Committed == 0 || len(results) != report.Committed || report.FinishS == nil || *report.FinishOverBound < 1 {
+	if report.Committed == 0 || len(results) != report.Committed || report.Delivery == nil || report.Delivery.Jobs != report.Committed || report.FinishS == nil || *report.FinishOverBound < 1 {
 		t.Errorf("%d results, and %s", len(results), report.Summary())
 	}
 	if svg, _ := os.ReadFile(filepath.Join(out, "night.svg")); !strings.Contains(string(svg), "stalled on data") {

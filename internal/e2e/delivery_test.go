@@ -65,6 +65,10 @@ func (d depot) comesToSay(words string, args ...string) {
 	})
 }
 
+func (d depot) comesToPass() {
+	d.Eventually("the check to pass", func() bool { _, _, code := d.Try("grid", "--check"); return code == 0 })
+}
+
 // folderDigest gives each file's hash, and whether it is a program.
 func folderDigest(dir string) map[string]string {
 	files := map[string]string{}
@@ -240,7 +244,7 @@ func TestStoresDropCopiesOnlyAtADurableDestination(t *testing.T) {
 		g.Kill(store)
 		must(0, g.Start(store))
 	}
-	g.Eventually("the check to pass", func() bool { _, _, code := g.Try("grid", "--check"); return code == 0 })
+	g.comesToPass()
 	g.likeGet(task, "sole")
 	g.says(0, "job 2", "logs", task+".2")
 	sums := g.submit("sha256sum <{input} >sum", "--input-task", task, "--glob", "skim", "--output", "sum", "--wait")
@@ -262,7 +266,7 @@ func TestStoresDropCopiesOnlyAtADurableDestination(t *testing.T) {
 func TestDeliveryToRealServers(t *testing.T) {
 	t.Parallel()
 	for name, start := range map[string]func(*testing.T) *api.Destination{
-		"XRootD": func(t *testing.T) *api.Destination { to, _ := remotetest.XRootD(t, "xrootd.chksum adler32"); return to },
+		"XRootD": func(t *testing.T) *api.Destination { return remotetest.XRootD(t, "xrootd.chksum adler32").Destination },
 		"S3":     func(t *testing.T) *api.Destination { return remotetest.S3(t).Destination },
 	} {
 		t.Run(name, func(t *testing.T) {

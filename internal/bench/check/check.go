@@ -70,16 +70,17 @@ type Night struct {
 	presence map[string][]scenario.Span
 	lent     int // pilots started by factories
 
-	jobs     []*job
-	submits  map[string][]timed[history.Submit] // by key
-	statuses map[uint64][]timed[history.Status]
-	reads    []*history.Read
-	sent     []timed[history.Sent]
-	links    []timed[map[string]shaper.Counts]
-	faults   []timed[history.Fault]
-	disks    []*history.Disk
-	exits    []timed[history.Exit]
-	machines []history.Machine
+	jobs       []*job
+	submits    map[string][]timed[history.Submit] // by key
+	statuses   map[uint64][]timed[history.Status]
+	deliveries map[uint64][]timed[history.Delivery]
+	reads      []*history.Read
+	sent       []timed[history.Sent]
+	links      []timed[map[string]shaper.Counts]
+	faults     []timed[history.Fault]
+	disks      []*history.Disk
+	exits      []timed[history.Exit]
+	machines   []history.Machine
 
 	violations []string
 	counted    map[string]int
@@ -89,7 +90,8 @@ type Night struct {
 func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	n := &Night{
 		Scenario: s, endS: s.LimitS, atLimit: true, files: map[string]*scenario.File{}, archive: s.Archive(), presence: s.Presence(),
-		submits: map[string][]timed[history.Submit]{}, statuses: map[uint64][]timed[history.Status]{}, counted: map[string]int{},
+		deliveries: map[uint64][]timed[history.Delivery]{},
+		submits:    map[string][]timed[history.Submit]{}, statuses: map[uint64][]timed[history.Status]{}, counted: map[string]int{},
 	}
 	for i := range s.Files {
 		n.files[s.Files[i].Name] = &s.Files[i]
@@ -143,6 +145,8 @@ func (n *Night) add(e *history.Entry, named func(scenario.Label) *job) {
 		// A later record of an attempt includes the earlier ones.
 		j.executions = slices.DeleteFunc(j.executions, func(o *history.Execution) bool { return o.Attempt == e.Execution.Attempt })
 		j.executions = append(j.executions, e.Execution)
+	case e.Delivery != nil:
+		n.deliveries[e.Delivery.Task] = append(n.deliveries[e.Delivery.Task], timed[history.Delivery]{e.T, e.Delivery})
 	case e.Read != nil:
 		n.reads = append(n.reads, e.Read)
 	case e.Sent != nil && e.T <= n.endS:

@@ -50,6 +50,7 @@ type Report struct {
 	// Turnaround compares each task's with fluid fair share.
 	Turnaround scenario.Turnarounds `json:"turnaround"`
 
+	Delivery *Delivered            `json:"delivery,omitempty"`
 	Pieces   *Pieces               `json:"pieces,omitempty"`
 	Loans    *Loans                `json:"factories,omitempty"`
 	Turnover Turnover              `json:"turnover"`
@@ -110,6 +111,7 @@ func (n *Night) Judge() *Report {
 		n.checkDisks()
 	}
 	n.checkContent()
+	n.checkDeliveries(r)
 	n.count(r)
 	r.Violations = append([]string{}, n.violations...)
 	for _, key := range slices.Sorted(maps.Keys(n.counted)) {

@@ -22,6 +22,9 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "p99: slot wait %.3f s (settled %.3f s), small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SettledWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
 	fmt.Fprintf(&b, "tasks' turnaround, median and p99: small %v; medium %v; large %v\n", r.Turnaround.Small, r.Turnaround.Medium, r.Turnaround.Large)
+	if d := r.Delivery; d != nil {
+		fmt.Fprintf(&b, "delivery: %d jobs of %d tasks, the last at %.1f s, %.3f times the bound\n", d.Jobs, d.Tasks, d.LastS, d.OverBound)
+	}
 	if p := r.Pieces; p != nil {
 		fmt.Fprintf(&b, "steps: %d in %d jobs, up to %.0f a second; %d jobs were cut into %d pieces, and %d finished pieces ran again\n", p.Steps, p.Jobs, p.StepsPerS, p.Cut, p.Pieces, p.Lost)
 	}

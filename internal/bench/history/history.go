@@ -31,6 +31,7 @@ type Entry struct {
 	Status    *Status                  `json:"status,omitempty"`
 	Job       *Job                     `json:"job,omitempty"`
 	Fetch     *Fetch                   `json:"fetch,omitempty"`
+	Delivery  *Delivery                `json:"delivery,omitempty"`
 	Read      *Read                    `json:"read,omitempty"`
 	Execution *Execution               `json:"execution,omitempty"`
 	Sent      *Sent                    `json:"sent,omitempty"`
@@ -128,6 +129,22 @@ type Attempt struct {
 	Reason  string  `json:"reason,omitempty"`
 	Races   string  `json:"races,omitempty"` // the ID of the attempt beside which it was bound
 	UsedTry bool    `json:"used_try,omitempty"`
+}
+
+// Delivery is what the grid said of a task's delivery, and what was at the destination just after that.
+type Delivery struct {
+	Task   uint64 `json:"task"`
+	State  string `json:"state"`
+	Jobs   int    `json:"jobs"`
+	Reason string `json:"reason,omitempty"`
+	// Files has those that are new or have changed since the last entry, by their paths in the task's folder.
+	Files map[string]DeliveredFile `json:"files,omitempty"`
+}
+
+// DeliveredFile is zero for one that has gone.
+type DeliveredFile struct {
+	SHA256 string `json:"sha256,omitempty"`
+	Inode  uint64 `json:"inode,omitempty"`
 }
 
 // Fetch is a download of a committed job's result.

@@ -95,7 +95,7 @@ func layout(t *scenario.Topology, policy string) *api.Layout {
 // applyCaps tells the grid the rates of its links and origins.
 func (m *machine) applyCaps(ctx context.Context, policy string, maxQueued uint64) error {
 	l := layout(&m.scenario.Topology, policy)
-	l.Settings.MaxQueued = maxQueued
+	l.Settings.MaxQueued, l.Destinations = maxQueued, m.destinations
 	for i, r := range m.scenario.Regions {
 		l.Regions[i].LinkBytesPerS = r.LinkBytesPerS
 	}

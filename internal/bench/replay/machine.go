@@ -27,6 +27,8 @@ import (
 
 // A machine runs some or all of a scenario's processes, and records what it sees.
 type machine struct {
+	destinations []*api.Destination
+
 	name      string
 	scenario  *scenario.Scenario
 	moves     []scenario.Move

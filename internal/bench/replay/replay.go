@@ -50,6 +50,8 @@ type Options struct {
 	ExitOnSave int
 	// LearnColumns leaves it to the grid to learn which columns tasks read.
 	LearnColumns bool
+	// DeliverAll has every task delivered, and not only those whose jobs say so. The stores drop their copies of every other one.
+	DeliverAll bool
 }
 
 func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
@@ -167,6 +169,9 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	}
 	u.ExitOnSave(o.ExitOnSave)
 	u.HideColumns = o.LearnColumns
+	if m.destinations, err = u.DeliverTo(m.work.path("destination"), o.DeliverAll); err != nil {
+		return nil, err
+	}
 	if err := u.Register(setUp); err != nil {
 		return nil, err
 	}

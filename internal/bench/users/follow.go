@@ -41,7 +41,7 @@ func (u *Users) follow(ctx context.Context, b *batch) {
 	u.followedJobs.Add(int64(len(b.jobs)))
 	defer u.followedTasks.Add(-1)
 	defer u.followedJobs.Add(-int64(len(b.jobs)))
-	for failures := 0; b.status.Committed+b.status.Failed+b.status.Cancelled < len(b.jobs)-b.parked && ctx.Err() == nil; {
+	for failures := 0; (b.status.Committed+b.status.Failed+b.status.Cancelled < len(b.jobs)-b.parked || b.delivery.GetState() == api.DeliveryCopying) && ctx.Err() == nil; {
 		waitS := float64(max(pollS, u.followedTasks.Load()/tasksPerS, u.followedJobs.Load()/jobsPerS))
 		changed, err := u.status(ctx, b, b.user, waitS*(0.5+rand.Float64()), false) //nolint:gosec // Only spreads the polls.
 		if dial.Final(err) {
@@ -80,6 +80,9 @@ func (u *Users) status(ctx context.Context, b *batch, c *client.Client, waitS fl
 		}
 		now.Call = u.call(sent, err)
 		u.log.Add(history.Entry{Status: &now})
+	}
+	for _, d := range s.GetDeliveries() {
+		u.lookAtDestination(b, d, final)
 	}
 	return changed, err
 }

@@ -43,6 +43,10 @@ type batch struct {
 	// restarts has its jobs exit at each save, and not save in place.
 	restarts bool
 
+	keeping  *api.Keeping
+	seen     map[string]stamp // at the destination
+	delivery *api.DeliveryStatus
+
 	task     uint64
 	status   history.Status
 	recorded map[uint32]string // a digest of each job's last record
@@ -57,6 +61,7 @@ type Users struct {
 	log             *history.Writer
 	program, socket string
 	archive         *scenario.Archive
+	destination     string // its folder
 	batches         []*batch
 	datasets        map[scenario.Label]*dataset
 
@@ -82,11 +87,12 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 			at                  float64
 			saves, streams, gpu bool
 			columns             string
+			deliver             bool
 		}
 		ways := map[way]*batch{}
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
-			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0, j.Columns}
+			w := way{j.SubmitS, j.Saves(), j.Streams(), j.GPUs > 0, j.Columns, j.Deliver}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
@@ -129,7 +135,7 @@ func (u *Users) command(which string, args ...string) []string {
 // spec is what the batch's user could know of it: not its jobs' lengths, nor their tags.
 func (u *Users) spec(b *batch) *api.TaskSpec {
 	first := b.jobs[0]
-	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Program: &api.Program{
+	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Keeping: b.keeping, Program: &api.Program{
 		Command: u.command(job.Command, "{inputs}"), Env: job.Environment(), Outputs: []string{job.ResultFile}, Stream: first.Streams(),
 	}}
 	if !u.HideColumns {

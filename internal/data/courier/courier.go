@@ -4,6 +4,7 @@ package courier
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -178,7 +179,9 @@ func listName(subfolder string) string { return ".tess-lists/" + subfolder }
 // carry copies and describes one object, and returns the names that it has at the destination.
 func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned) (names []string, err error) {
 	id := storeclient.ID{Key: c.GetStored().GetObject(), Hash: parcel.HashFrom(c.GetStored().GetManifestHash())}
-	from := func(offset int64) (io.ReadCloser, error) { return t.fetch(ctx, id, c.GetHolders(), offset) }
+	from := func(offset, length int64) (io.ReadCloser, error) {
+		return t.fetch(ctx, id, c.GetHolders(), offset, length)
+	}
 	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
 		defer object.Close()
 		defer func() {
@@ -186,18 +189,14 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 				t.shelf.Suspect(id)
 			}
 		}()
-		from = func(offset int64) (io.ReadCloser, error) {
-			return io.NopCloser(io.NewSectionReader(object, offset, object.Size()-offset)), nil
+		from = func(offset, length int64) (io.ReadCloser, error) {
+			return io.NopCloser(io.NewSectionReader(object, offset, length)), nil
 		}
 	} else if len(c.GetHolders()) == 0 {
 		return nil, openErr
 	}
-	head, err := from(0)
+	m, err := readHead(from, id.Hash)
 	if err != nil {
-		return nil, err
-	}
-	m, err := parcel.ReadManifest(head, id.Hash)
-	if err := errors.Join(err, head.Close()); err != nil {
 		return nil, err
 	}
 	t.moved()
@@ -208,7 +207,7 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 			if f.Size == 0 {
 				return http.NoBody, nil
 			}
-			return from(f.Offset)
+			return from(f.Offset, f.Size)
 		}}
 		if cut, err := isCut(file); err != nil {
 			return nil, err
@@ -237,6 +236,23 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 	return names, nil
 }
 
+// readHead asks for little at first, since all that is asked of another store crosses the link.
+func readHead(from func(offset, length int64) (io.ReadCloser, error), hash parcel.Hash) (m *parcel.Manifest, err error) {
+	for length := int64(1 << 10); ; length *= 8 {
+		head, err := from(0, length)
+		if err != nil {
+			return nil, err
+		}
+		text, err := io.ReadAll(head)
+		if err := errors.Join(err, head.Close()); err != nil {
+			return nil, err
+		}
+		if m, err = parcel.ReadManifest(bytes.NewReader(text), hash); !errors.Is(err, io.ErrUnexpectedEOF) || int64(len(text)) < length {
+			return m, err
+		}
+	}
+}
+
 func isCut(f destination.File) (bool, error) {
 	if !results.MayBeCut(f.Name, f.Size) {
 		return false, nil
@@ -252,16 +268,23 @@ func isCut(f destination.File) (bool, error) {
 }
 
 // fetch reads an object from another store, for a destination that none of its holders can reach.
-func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset int64) (body io.ReadCloser, err error) {
+func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset, length int64) (_ io.ReadCloser, failure error) {
 	token := c.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: id.Key})
 	for _, name := range holders {
-		body, err = c.peers.Call(ctx, liveness.Request{
-			Method: http.MethodGet, Address: c.node.Directory().Node(name).GetAddress(), Name: name,
-			Path: storeclient.ObjectPath + storeclient.Query(id.Key, id.Hash), Token: token, From: offset,
-		}, c.patience())
-		if err == nil {
-			break
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet,
+			"https://"+c.node.Directory().Node(name).GetAddress()+storeclient.ObjectPath+storeclient.Query(id.Key, id.Hash), nil)
+		if err != nil {
+			return nil, err
 		}
+		auth.SetBearer(req, token)
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+		resp, err := c.peers.Do(req, c.patience())
+		if err == nil && resp.StatusCode == http.StatusPartialContent {
+			return resp.Body, nil
+		} else if err == nil {
+			err = errors.Join(errors.New(resp.Status), resp.Body.Close())
+		}
+		failure = fmt.Errorf("fetch it from %s: %w", name, err)
 	}
-	return body, err
+	return nil, failure
 }

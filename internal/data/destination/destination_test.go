@@ -236,14 +236,14 @@ func (c counting) RoundTrip(req *http.Request) (*http.Response, error) {
 
 func TestRealXRootD(t *testing.T) {
 	t.Parallel()
-	cfg, top := remotetest.XRootD(t, "")
-	conforms(t, folderAt(t, cfg), false)
-	noParts(t, top)
+	server := remotetest.XRootD(t, "")
+	conforms(t, folderAt(t, server.Destination), false)
+	noParts(t, server.Data)
 }
 
 func TestRealXRootDWithChecksumsSendsNothingBack(t *testing.T) {
 	t.Parallel()
-	cfg, _ := remotetest.XRootD(t, "xrootd.chksum adler32")
+	cfg := remotetest.XRootD(t, "xrootd.chksum adler32").Destination
 	f, read := folderAt(t, cfg), new(atomic.Int64)
 	client := f.backend.(*webDAV).client
 	client.Transport = counting{client.Transport, read}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/remote"
@@ -37,16 +38,26 @@ func XRootDFolder(t testing.TB) string {
 	return top
 }
 
-func startXRootD(t testing.TB, top, directives, role, name string, args ...string) {
+// startXRootD returns a function that kills the server, waits, and starts it again.
+func startXRootD(t testing.TB, top, directives, role, name string, args ...string) (crash func(down time.Duration)) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	check(t, err)
 	script, dir := filepath.Dir(strings.TrimSpace(string(module)))+"/peers/xcache.sh", top+"/"+name
-	cmd := exec.Command("bash", append([]string{script, role, dir}, args...)...)
-	cmd.Env = append(os.Environ(), "ACCESS=r/w", "TLS_DIR="+top, "EXTRA="+directives)
-	if out, err := cmd.CombinedOutput(); err != nil {
-		t.Fatalf("start XRootD: %v\n%s", err, out)
+	run := func(args ...string) {
+		cmd := exec.Command("bash", append([]string{script}, args...)...)
+		cmd.Env = append(os.Environ(), "ACCESS=r/w", "SIGNAL=KILL", "TLS_DIR="+top, "EXTRA="+directives)
+		if out, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("XRootD: %v\n%s", err, out)
+		}
 	}
-	t.Cleanup(func() { check(t, exec.Command("bash", script, "down", dir).Run()) })
+	args = append([]string{role, dir}, args...)
+	run(args...)
+	t.Cleanup(func() { run("down", dir) })
+	return func(down time.Duration) {
+		run("down", dir)
+		time.Sleep(down)
+		run(args...)
+	}
 }
 
 func writable(t testing.TB, dir string) string {
@@ -55,11 +66,18 @@ func writable(t testing.TB, dir string) string {
 	return dir
 }
 
-// XRootD starts a server that takes files, with some more directives, and returns the folder that has them.
-func XRootD(t testing.TB, directives string) (_ *api.Destination, data string) {
+// A Server is one XRootD server that takes files.
+type Server struct {
+	*api.Destination
+	Data  string                   // the folder that has them
+	Crash func(down time.Duration) // kills it, and starts it again
+}
+
+// XRootD starts a server with some more directives.
+func XRootD(t testing.TB, directives string) Server {
 	top, port := XRootDFolder(t), fmt.Sprint(nodetest.FreePorts(t, 1))
-	startXRootD(t, top, directives, "origin", "server", writable(t, top+"/data"), port)
-	return &api.Destination{Name: "xrootd", Url: "https://127.0.0.1:" + port, Ca: top + "/cert.pem"}, top + "/data"
+	crash := startXRootD(t, top, directives, "origin", "server", writable(t, top+"/data"), port)
+	return Server{&api.Destination{Name: "xrootd", Url: "https://127.0.0.1:" + port, Ca: top + "/cert.pem"}, top + "/data", crash}
 }
 
 // XRootDCluster starts a manager and two data servers that take files.
