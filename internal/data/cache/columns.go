@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -23,9 +25,14 @@ const (
 	locateAhead = 32
 	// maxHelpers bounds the processes that read descriptions.
 	maxHelpers = 8
+	// helperPatience is how long one waits for bytes. The order then waits alone, and starts again, so a slow source holds up no other.
+	helperPatience = time.Second
 )
 
-var errLostMeanwhile = errors.New("a block was lost while its file was staged")
+var (
+	errLostMeanwhile = errors.New("a block was lost while its file was staged")
+	errSlowSource    = errors.New("its description is slow to come")
+)
 
 // locator finds the blocks of selections.
 type locator struct {
@@ -82,29 +89,22 @@ func (l *locator) takeMeasured() []*api.Measured {
 // locate returns the bytes of all an order's selections, or none if it cannot tell which they are.
 func (l *locator) locate(ctx context.Context, p *stagingPass) (all rootfile.Ranges, _ error) {
 	size := p.order.GetFile().GetSize()
-	// A description begins at both ends. No helper is taken until they have come, since the file may be on tape.
-	if err := p.fetch(ctx, blocksOf(rootfile.Ranges{{End: min(size, 1)}, {Offset: max(size-1, 0), End: size}})); err != nil {
+	if p.order.described == nil { // it begins at both ends
+		p.order.described = rootfile.Ranges{{End: min(size, 1)}, {Offset: max(size-1, 0), End: size}}.Merge()
+	}
+	var located []rootfile.Ranges
+	err := errSlowSource
+	for errors.Is(err, errSlowSource) {
+		if err = p.fetch(ctx, blocksOf(p.order.described)); err == nil {
+			located, err = l.read(ctx, p)
+		}
+	}
+	if err != nil {
 		return nil, err
-	}
-	select {
-	case l.turns <- struct{}{}:
-		defer func() { <-l.turns }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	var fetchErr error
-	located, err := l.reader.Locate(ctx, rootfile.File{Size: size, Fetch: func(w io.Writer, offset, length int64) error {
-		fetchErr = p.copy(ctx, w, offset, length)
-		return fetchErr
-	}}, p.order.unlocated)
-	if fetchErr != nil || ctx.Err() != nil {
-		return nil, errors.Join(fetchErr, ctx.Err())
-	} else if _, foreign := errors.AsType[rootfile.BadFileError](err); err != nil && !foreign {
-		p.cache.node.Log.Warn("cannot look for columns, and stages the whole file", "file", p.order.GetFile().GetPath(), "error", err)
 	}
 	for i, id := range p.order.GetSelections() {
 		bytes := size
-		if err == nil {
+		if located != nil {
 			all, bytes = append(all, located[i]...).Merge(), 0
 			for from, end := range blocksOf(located[i]) {
 				bytes += min(end*content.BlockSize, size) - from*content.BlockSize
@@ -115,10 +115,34 @@ func (l *locator) locate(ctx context.Context, p *stagingPass) (all rootfile.Rang
 	return all, nil
 }
 
-// copy stages some of the file's bytes, and then writes them.
+// read has a helper read a file's description. It returns no ranges and no error if that does not tell them.
+func (l *locator) read(ctx context.Context, p *stagingPass) ([]rootfile.Ranges, error) {
+	select {
+	case l.turns <- struct{}{}:
+		defer func() { <-l.turns }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	var fetchErr error
+	located, err := l.reader.Locate(ctx, rootfile.File{Size: p.order.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
+		fetchErr = p.copy(ctx, w, offset, length)
+		return fetchErr
+	}}, p.order.unlocated)
+	if fetchErr != nil || ctx.Err() != nil {
+		return nil, cmp.Or(ctx.Err(), fetchErr)
+	} else if _, foreign := errors.AsType[rootfile.BadFileError](err); err != nil && !foreign {
+		p.cache.node.Log.Warn("cannot look for columns, and stages the whole file", "file", p.order.GetFile().GetPath(), "error", err)
+	}
+	return located, nil
+}
+
+// copy stages some of the description's bytes, and then writes them.
 func (p *stagingPass) copy(ctx context.Context, w io.Writer, offset, length int64) error {
-	if err := p.fetch(ctx, blocksOf(rootfile.Ranges{{Offset: offset, End: offset + length}})); err != nil {
-		return err
+	p.order.described = append(p.order.described, rootfile.Range{Offset: offset, End: offset + length}).Merge()
+	brief, cancel := context.WithTimeoutCause(ctx, helperPatience, errSlowSource)
+	defer cancel()
+	if err := p.fetch(brief, blocksOf(p.order.described)); err != nil {
+		return cmp.Or(context.Cause(brief), err)
 	}
 	first, count := content.Span(offset, length)
 	err := p.cache.eachOpened(ctx, p.file, first, first+count, func(b content.Block) error {

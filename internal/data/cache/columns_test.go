@@ -183,3 +183,25 @@ func TestPinnedColumnsStayAndOthersAreEvicted(t *testing.T) {
 		t.Error("the pinned columns are no longer told of")
 	}
 }
+
+func TestAnOriginThatHangsHoldsUpNoLoan(t *testing.T) {
+	l := newLoan(t, longLease, "lender")
+	lent, s := l.addTree(), columns("b")
+	l.lenders[0].stager.obey(byColumn(lent, "", s))
+	waittest.Until(t, "the lender's order", func() bool { return len(l.lenders[0].stager.history()) == 1 })
+	padded := append(bytes.Clone(lent.data), make([]byte, 2*block)...) // so that its keys are not at its end
+	var hung atomic.Int64
+	l.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		if req.Count > 0 && req.First > 0 && req.First < content.Blocks(int64(len(lent.data))) {
+			hung.Add(1)
+			<-ctx.Done()
+		}
+		return l.honest(ctx, req, out)
+	})
+	for range maxHelpers {
+		l.planner.orders <- byColumn(l.addData(padded), "", s)
+	}
+	waittest.Until(t, "every helper to wait", func() bool { return hung.Load() >= maxHelpers })
+	l.planner.orders <- byColumn(lent, "r1", s)
+	waittest.Until(t, "the loan", l.planner.hasColumns(lent, s))
+}

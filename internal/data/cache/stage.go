@@ -47,7 +47,7 @@ type filled struct {
 	at          time.Time
 }
 
-// order is guarded by stager.mu, except that tries and came belong to the goroutine that stages it, and lacking guards itself.
+// order is guarded by stager.mu, except that tries, described and came belong to the goroutine that stages it, and lacking guards itself.
 type order struct {
 	*api.Stage
 	source    string
@@ -58,7 +58,8 @@ type order struct {
 	// An order by column has the first until its first pass, and then the second, unless the file is to be staged whole after all.
 	unlocated []*api.Selection
 	ranges    rootfile.Ranges
-	came      int64 // bytes of such an order
+	described rootfile.Ranges // where its description lies, as far as that is known
+	came      int64           // bytes of such an order
 	// lacking names the caches of FromRegion that have failed this pass, so that each costs a round trip once and not for every run.
 	lacking sync.Map
 }
