@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,7 +16,7 @@ import (
 
 const fillSeconds = 20 // at the link's rate, for each file
 
-// fill has one reader read files, one after another, over a long link that is idle at first.
+// fill has one reader, or one for each fastLink of the rate, read files, one after another, over a long link that is idle at first.
 func (b *bench) fill(ctx context.Context) error {
 	for _, rate := range b.LinkRates {
 		if err := errors.Join(b.fillAt(ctx, rate), os.RemoveAll(filepath.Join(b.dir, "grid"))); err != nil {
@@ -32,10 +33,16 @@ func (b *bench) fillAt(ctx context.Context, rate float64) error {
 	}
 	defer link.close()
 	size, files := int64(rate*fillSeconds), 1+b.Repeats
-	if err := b.writeArchive(ctx, files, size); err != nil {
+	if err := b.writeArchive(ctx, files, min(size, 256<<20)); err != nil {
 		return err
 	}
-	spec := b.spec(1, 4<<30)
+	for i := range files { // the rest is a hole, since nothing on the way compresses
+		if err := os.Truncate(filepath.Join(b.archive(), fileName(i)), size); err != nil {
+			return err
+		}
+	}
+	readers := int64(math.Ceil(rate / fastLink))
+	spec := b.spec(1, max(4<<30, int64(4*rate)))
 	spec.Nodes[1].Address, spec.Nodes[1].Listen = farAddress, nearAddress
 	return b.withGrid(ctx, "grid", spec, files, func(g *grid) error {
 		// Reading a last byte makes the origin hash the file, which is not the link's doing.
@@ -45,7 +52,10 @@ func (b *bench) fillAt(ctx context.Context, rate float64) error {
 		var used []float64
 		for i := range files {
 			began := time.Now()
-			if err := g.read(ctx, io.Discard, i, 0, size); err != nil {
+			if err := flow.Parallel(ctx, int(readers), int(readers), func(_ context.Context, part int) error {
+				from, to := size*int64(part)/readers, size*int64(part+1)/readers
+				return g.read(ctx, io.Discard, i, from, to-from)
+			}); err != nil {
 				return err
 			}
 			used = append(used, fillSeconds/time.Since(began).Seconds())

@@ -19,8 +19,10 @@ import (
 const (
 	nearAddress, farAddress = "10.9.0.1:7777", "10.9.0.2:7777"
 	serverPort              = 7777
-	linkMTU                 = 9000
-	longRoundTrip           = 150 * time.Millisecond
+	// One goroutine carries the packets, so on a link faster than fastLink they are as large as IP allows.
+	linkMTU, largestMTU = 9000, 65535
+	fastLink            = 500e6
+	longRoundTrip       = 150 * time.Millisecond
 )
 
 // longLink delays and limits IP packets, so that TCP's slow start and its answer to loss are
@@ -28,6 +30,7 @@ const (
 // destination swapped. Each way has a queue of one round trip, and drops what does not fit.
 type longLink struct {
 	device  *os.File
+	mtu     int
 	running sync.WaitGroup
 }
 
@@ -48,11 +51,14 @@ func openLongLink(ctx context.Context, rate float64, congestion string) (*longLi
 	request, _ := unix.NewIfreq("long0") // the name is short enough
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
-	l := &longLink{device: os.NewFile(uintptr(fd), "long0")}
+	l := &longLink{device: os.NewFile(uintptr(fd), "long0"), mtu: linkMTU}
+	if rate > fastLink {
+		l.mtu = largestMTU
+	}
 	for _, args := range [][]string{
 		{"link", "set", "lo", "up"},
 		{"addr", "add", "10.9.0.1/24", "dev", "long0"},
-		{"link", "set", "long0", "mtu", fmt.Sprint(linkMTU), "txqueuelen", "30000", "up"},
+		{"link", "set", "long0", "mtu", fmt.Sprint(l.mtu), "txqueuelen", "30000", "up"},
 		{"route", "change", "10.9.0.0/24", "dev", "long0", "congctl", congestion},
 	} {
 		if err == nil {
@@ -73,6 +79,7 @@ func (l *longLink) carry(rate float64) {
 		packets chan packet
 		freeAt  time.Time
 	}
+	free := make(chan []byte, 1<<20)
 	for i := range ways {
 		packets := make(chan packet, 1<<18)
 		defer close(packets)
@@ -81,11 +88,14 @@ func (l *longLink) carry(rate float64) {
 			for p := range packets {
 				time.Sleep(time.Until(p.due))
 				_, _ = l.device.Write(p.data) // a lost packet is TCP's business
+				if cap(p.data) == l.mtu {
+					free <- p.data[:l.mtu]
+				}
 			}
 		})
 	}
 	const source, destination, sourcePort = 15, 19, 20 // the addresses differ in their last byte
-	for buf := make([]byte, linkMTU); ; {
+	for buf := make([]byte, l.mtu); ; {
 		n, err := l.device.Read(buf)
 		if err != nil {
 			return
@@ -93,7 +103,15 @@ func (l *longLink) carry(rate float64) {
 		if n < 40 || buf[0] != 0x45 { // not TCP over plain IPv4
 			continue
 		}
-		data, way, now := slices.Clone(buf[:n]), &ways[0], time.Now()
+		data, way, now := buf[:n], &ways[0], time.Now()
+		switch {
+		case n < l.mtu/4:
+			data = slices.Clone(data)
+		case len(free) > 0:
+			buf = <-free
+		default:
+			buf = make([]byte, l.mtu)
+		}
 		data[source], data[destination] = data[destination], data[source] // the checksums stay right
 		if binary.BigEndian.Uint16(data[sourcePort:]) == serverPort {
 			way = &ways[1]

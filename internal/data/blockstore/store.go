@@ -169,6 +169,7 @@ type Handle struct {
 	key  sealed.Key // set by the first read
 	// These count the reads since the last good one that the disk refused, or answered with wrong bytes.
 	refused, garbled int
+	intended         int64 // by Intend
 }
 
 // File opens catalogue entry id, stored or not. want must come from the catalogue: a copy

@@ -313,6 +313,23 @@ func TestFullDiskShrinksTheStore(t *testing.T) {
 	}
 }
 
+func TestTwoReadersRunsDoNotAlternateOnDisk(t *testing.T) {
+	s, f := open(t, t.TempDir(), 1<<40), testFile{1, 200 * block}
+	defer s.Close()
+	h := s.File(f.id, f.content())
+	defer h.Close()
+	for run := range int64(20) {
+		h.Intend(run%2*100 + 100)
+		w, err := h.Place(run%2*100+run/2*10, 10, Urgent)
+		must(t, err)
+		defer w.Close()
+	}
+	must(t, f.fillAll(s))
+	if l := s.files[f.id].segments[0].layout; len(l) != 1 || f.held(t, s) != 200 {
+		t.Errorf("the file lies in %d pieces", len(l))
+	}
+}
+
 func TestChangesGivesWholeParts(t *testing.T) {
 	s := open(t, t.TempDir(), 64<<20)
 	defer s.Close()

@@ -28,6 +28,12 @@ type Writer struct {
 	sealed   sealed.Records // what does
 }
 
+// mostAhead is the most that is given places at once, if the room is free.
+const mostAhead = 32 << 20
+
+// Intend says that all blocks from the next run up to end will be wanted.
+func (h *Handle) Intend(end int64) { h.intended = end }
+
 // Place finds room for a run that Missing returned, without touching the disk. No other
 // Writer may cover the same blocks.
 func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
@@ -54,6 +60,11 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
 	w := &Writer{store: s, file: f, seg: seg, from: int64(seg.length)}
 	grown, end := seg.padded(), first+count-seg.first()
+	// Runs are short, and several readers' alternate. Blocks that got their places one run at a time would cost a hard disk a seek for each.
+	ahead := min(h.intended, seg.end(), first+min(s.capacity/256, mostAhead)/content.BlockSize) - first
+	if place, _ := seg.place(first); place < 0 && ahead > count && s.used+2*ahead*content.BlockSize <= s.limit()-max(s.awaited, s.withheld()) {
+		end += ahead - count
+	}
 	placed := grown.set(first-seg.first(), end, func(e extent) bool { return !e.void() })
 	for at := first - seg.first(); at < end; {
 		if next := placed.next(at, end, true); next > at {
@@ -121,7 +132,7 @@ func allocate(f *os.File, offset, length int64) error {
 	return os.NewSyscallError("fallocate", err)
 }
 
-// Put seals the run's next block, which has been verified against file. Flush must follow within sealed.BatchBlocks blocks.
+// Put seals the run's next block, which has been verified against file. Flush must follow within content.BatchBlocks blocks.
 func (w *Writer) Put(file content.File, b content.Block) error {
 	if file != w.known {
 		s := w.store

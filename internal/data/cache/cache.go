@@ -70,6 +70,7 @@ type Cache struct {
 	// wideOnly is when a server last refused part of a wide block; nil if none has.
 	wideOnly atomic.Pointer[time.Time]
 	relogged relogged
+	formers  formers
 
 	mu   sync.Mutex
 	runs map[fileOn][]*run // they never overlap

@@ -77,6 +77,9 @@ func (c *Cache) stride(file *disks.File, entry *api.File, windows int64) (s stri
 func (c *Cache) claim(file *disks.File, entry *api.File, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
 	id := fileOn{file.Store(), entry.GetId()}
 	urgent := need >= blockstore.Urgent
+	if file.Intend(end); urgent {
+		file.Intend(until)
+	}
 	stride, owned := c.stride(file, entry, aheadWindows)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -150,6 +153,7 @@ func widen(size, first, end int64, free func(block int64) bool) (wideFirst, wide
 // store fetches a run's blocks, and writes them a few at a time.
 func (c *Cache) store(r *run, w *disks.Writer) error {
 	var unwritten bool
+	var batcher content.Batcher
 	flush := func() error {
 		if !unwritten {
 			return nil
@@ -173,7 +177,7 @@ func (c *Cache) store(r *run, w *disks.Writer) error {
 			return err
 		}
 		r.got, unwritten = b.Index+1, true
-		if r.got%content.WideBlocks == 0 || r.got == r.end {
+		if batcher.Ends(b.Index) || r.got == r.end {
 			return flush()
 		}
 		return nil

@@ -31,7 +31,7 @@ func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Send
 		return err
 	}
 	end, _ := file.Missing(req.First, asked)
-	if end == req.First {
+	if end == req.First && req.Count > 0 {
 		return errNotHeld
 	}
 	if region := auth.Caller(ctx).GetRegion(); region != c.node.Region {

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
@@ -50,7 +49,7 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 	}
 	f.File, f.Patience, f.MayWiden = r.want, c.patience(), true
 	for _, former := range earlier {
-		if err := c.askFormer(r.rest(f, former), deliver); err == nil || local(err) {
+		if err := c.askIfHeld(r.rest(f, former), deliver); err == nil || local(err) {
 			return err
 		} else if errors.Is(err, liveness.ErrSilent) {
 			c.members.doubt(former)
@@ -79,19 +78,6 @@ func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) 
 		return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 	}
 	return nil
-}
-
-// askFormer takes heartbeats for silence after a while, since a former owner has nothing to wait for but its disk.
-func (c *Cache) askFormer(f content.Fetch, deliver deliverFunc) error {
-	ctx, cancel := context.WithCancelCause(c.life)
-	defer cancel(nil)
-	watchdog := liveness.Watch(cancel, liveness.Limit{After: stalledAfter * f.Patience, Err: liveness.ErrSilent})
-	defer watchdog.Stop()
-	return f.Do(ctx, c.members.client, func(file content.File, b content.Block) error {
-		watchdog.Pause()
-		defer watchdog.Resume()
-		return deliver(file, b)
-	})
 }
 
 // borrow asks the region that a staging order names for the file, if there is one: its owner

@@ -105,7 +105,7 @@ func (u *upstream) source(address string) *source {
 		t := u.node.Dialer.Bulk(u.role)
 		t.Protocols = new(http.Protocols)
 		t.Protocols.SetHTTP2(true)
-		t.HTTP2, t.MaxConnsPerHost = &http.HTTP2Config{MaxReadFrameSize: 2 * content.WideSize}, 1
+		t.HTTP2, t.MaxConnsPerHost = &http.HTTP2Config{MaxReadFrameSize: 2 * content.BatchBlocks * content.BlockSize}, 1
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			conn, err := u.node.Dialer.DialContext(ctx, network, address)
 			if err != nil {

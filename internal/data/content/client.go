@@ -1,6 +1,7 @@
 package content
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -9,10 +10,13 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"example.org/tess/internal/platform/liveness"
 )
+
+var readers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, len(buffer{})) }} //nolint:gochecknoglobals // it holds no state
 
 // Fetch is one request of the block protocol.
 type Fetch struct {
@@ -92,7 +96,11 @@ func (f Fetch) do(ctx context.Context, client *http.Client, orWide bool, deliver
 		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
 		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))
 	}
-	return f.receive(watchdog.Reader(resp.Body), wide, deliver)
+	// HTTP/2 answers each read of the body with a message to the server.
+	body := readers.Get().(*bufio.Reader)
+	defer readers.Put(body)
+	body.Reset(watchdog.Reader(resp.Body))
+	return f.receive(body, wide, deliver)
 }
 
 func (f Fetch) receive(r io.Reader, wide bool, deliver func(File, Block) error) error {

@@ -34,7 +34,7 @@ func blockOf(t testing.TB, data []byte, tree *Tree, i int64) Block {
 	t.Helper()
 	first := i / WideBlocks * WideBlocks
 	w, b := Wide{first, make([]byte, WideProofLen(tree.Size)), data[first*BlockSize:][:WideLen(tree.Size, first)]}, Block{}
-	if err := errors.Join(tree.readProof(w.Proof, first), (&Verifier{File: tree.File}).Split(w, i, i+1, func(got Block) error { b = got; return nil })); err != nil {
+	if err := errors.Join(tree.reader(i+1).readProof(w.Proof, first), (&Verifier{File: tree.File}).Split(w, i, i+1, func(got Block) error { b = got; return nil })); err != nil {
 		t.Fatal(err)
 	}
 	return b

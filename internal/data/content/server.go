@@ -40,8 +40,8 @@ const (
 	firstBeat = 100 * time.Millisecond
 )
 
-// A buffer holds a wide block, or the frames of its blocks.
-type buffer [WideBlocks * (1 + MaxProofLen + BlockSize)]byte
+// A buffer holds the frames of BatchBlocks blocks.
+type buffer [BatchBlocks * (1 + MaxProofLen + BlockSize)]byte
 
 var buffers = sync.Pool{New: func() any { return new(buffer) }} //nolint:gochecknoglobals // it holds no state
 
@@ -107,16 +107,17 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 
 // Sender writes the reply to one Request.
 type Sender struct {
-	// Pace, if set, is called with the number of the file's bytes that are about to leave, which is at most WideSize.
+	// Pace, if set, is called with the number of the file's bytes that are about to leave, up to WideSize at a time.
 	Pace func(bytes int) error
 
 	req    Request
 	file   File
 	end    int64 // of the request, within the file
 	joined Wide  // for a client that wants wide blocks
-	// frames are gathered up to the end of a wide block, since each write costs several hand-overs between goroutines.
-	frames []byte
-	framed int // the file's bytes in them
+	// frames are gathered up to the end of a batch, since each write costs several hand-overs between goroutines.
+	frames  []byte
+	batcher Batcher
+	framed  int // the file's bytes in them
 
 	mu      sync.Mutex // orders heartbeats and frames
 	w       http.ResponseWriter
@@ -136,9 +137,10 @@ func (s *Sender) Send(tree *Tree, data io.Reader) error {
 	v, proof, buf := Verifier{File: tree.File}, make([]byte, WideProofLen(tree.Size)), buffers.Get().(*buffer)
 	defer buffers.Put(buf)
 	first, end := Widen(tree.Size, s.req.First, s.end)
+	nodes := tree.reader(end)
 	for i := first; i < end; i += WideBlocks {
 		w := Wide{i, proof, buf[:WideLen(tree.Size, i)]}
-		if err := tree.readProof(proof[:sentWideProofLen(tree.Size, first, i)], i); err != nil {
+		if err := nodes.readProof(proof[:sentWideProofLen(tree.Size, first, i)], i); err != nil {
 			return err
 		}
 		if _, err := io.ReadFull(data, w.Data); err != nil {
@@ -165,7 +167,7 @@ func (s *Sender) Begin(f File) (err error) {
 
 // Block sends the next block.
 func (s *Sender) Block(b Block) error {
-	size, last := s.file.Size, (b.Index+1)%WideBlocks == 0 || b.Index+1 == s.end
+	size, last := s.file.Size, s.batcher.Ends(b.Index) || b.Index+1 == s.end
 	proof, data := b.Proof[:sentProofLen(size, s.req.First, b.Index)], b.Data
 	if s.req.wide {
 		if !s.joined.Add(size, b) {
@@ -186,8 +188,8 @@ func (s *Sender) flush() error {
 		return nil
 	}
 	s.frames, s.framed = frames[:0], 0
-	if s.Pace != nil {
-		if err := s.Pace(framed); err != nil {
+	for left := framed; s.Pace != nil && left > 0; left -= WideSize {
+		if err := s.Pace(min(left, WideSize)); err != nil {
 			return err
 		}
 	}

@@ -85,17 +85,37 @@ func (t *Tree) WriteTo(w io.Writer) (int64, error) {
 	return io.Copy(w, io.NewSectionReader(t.nodes, 0, TreeLen(t.Size)))
 }
 
+// treeReader reads the proofs of wide blocks in order. It reads ahead on each level, as far as the blocks before end will need.
+type treeReader struct {
+	*Tree
+	last   int64 // the last wide block
+	levels [maxDepth]struct {
+		first int64
+		nodes []byte
+	}
+}
+
+func (t *Tree) reader(end int64) *treeReader {
+	return &treeReader{Tree: t, last: (end - 1) / WideBlocks}
+}
+
 // readProof fills proof with the first len(proof) bytes of the proof of the wide block that starts at block index.
-func (t *Tree) readProof(proof []byte, index int64) error {
-	level, width := int64(treeHeader), wideCount(t.Size)
-	index /= WideBlocks
-	for ; len(proof) > 0; proof = proof[hashSize:] {
-		if sibling := index ^ 1; sibling >= width {
-			clear(proof[:hashSize])
-		} else if _, err := t.nodes.ReadAt(proof[:hashSize], level+sibling*hashSize); err != nil {
-			return fmt.Errorf("read tree: %w: %w", err, ErrCorrupt)
+func (r *treeReader) readProof(proof []byte, index int64) error {
+	const mostAhead = 128
+	offset, width := int64(treeHeader), wideCount(r.Size)
+	for level := 0; len(proof) > 0; level, proof = level+1, proof[hashSize:] {
+		sibling, read := index/WideBlocks>>level^1, &r.levels[level]
+		if sibling < width && (sibling-read.first+1)*hashSize > int64(len(read.nodes)) {
+			read.first = sibling &^ 1
+			read.nodes = make([]byte, min((r.last>>level|1)+1-read.first, width-read.first, mostAhead)*hashSize)
+			if _, err := r.nodes.ReadAt(read.nodes, offset+read.first*hashSize); err != nil {
+				return fmt.Errorf("read tree: %w: %w", err, ErrCorrupt)
+			}
 		}
-		level, index, width = level+width*hashSize, index/2, (width+1)/2
+		if clear(proof[:hashSize]); sibling < width {
+			copy(proof[:hashSize], read.nodes[(sibling-read.first)*hashSize:])
+		}
+		offset, width = offset+width*hashSize, (width+1)/2
 	}
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A read of leastSweep blocks or more has up to sweepBlocks of them loaded in one go, so that a hard disk streams more than it seeks.
-	leastSweep, sweepBlocks = 2 * sealed.BatchBlocks, 16 << 20 / content.BlockSize
+	leastSweep, sweepBlocks = 2 * content.BatchBlocks, 16 << 20 / content.BlockSize
 	// MaxRefused and maxGarbled are how often a disk may refuse a block's read, or garble it, each time after a new fetch.
 	MaxRefused, maxGarbled = 2, 8
 )

@@ -54,6 +54,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	}
 	s.sentBytes = promauto.With(n.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "tess_origin_sent_bytes_total", Help: "File bytes sent to each region's caches."}, []string{"region"})
+	n.Listener = content.Gather(n.Listener)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)

@@ -33,7 +33,7 @@ func (b Batch) Each(use func(content.File, content.Block) error) error {
 type room struct {
 	in     *bufio.Reader
 	out    *Buffer
-	proofs [BatchBlocks * content.MaxProofLen]byte
+	proofs [content.BatchBlocks * content.MaxProofLen]byte
 }
 
 func newRoom() *room { return &room{in: bufio.NewReaderSize(nil, len(Buffer{})), out: new(Buffer)} }
@@ -78,7 +78,7 @@ func (r *receiver) hasArrived() bool {
 		return false
 	}
 	length, blocks := r.upcoming()
-	return blocks > 0 && length <= r.in.Buffered() && r.at+blocks <= r.batch.First+BatchBlocks
+	return blocks > 0 && length <= r.in.Buffered() && r.at+blocks <= r.batch.First+content.BatchBlocks
 }
 
 // upcoming looks at a tag that has arrived, and returns the length of its record and the most blocks in it, or zeros if it is not a record's.

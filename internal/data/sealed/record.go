@@ -34,13 +34,10 @@ const (
 
 	// MaxRecordLen is the length of the longest record.
 	MaxRecordLen = overhead + content.MaxProofLen + content.BlockSize
-
-	// BatchBlocks is how many blocks are moved with one system call. They stay in a core's own cache from one pass over them to the next.
-	BatchBlocks = 16
 )
 
-// Buffer has room for the records of BatchBlocks blocks, wide or not.
-type Buffer [BatchBlocks * MaxRecordLen]byte
+// Buffer has room for the records of content.BatchBlocks blocks, wide or not.
+type Buffer [content.BatchBlocks * MaxRecordLen]byte
 
 // Records are those of blocks [First, End) of a file, as they lie on disk.
 type Records struct {

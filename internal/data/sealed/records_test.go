@@ -57,7 +57,7 @@ func TestLongReplyEndsAsAShortOneWould(t *testing.T) {
 		}
 		return (*serve.Load())(ctx, reply)
 	})
-	for _, at := range []int{0, 1, BatchBlocks, 6*BatchBlocks + 2, len(records) - 1} {
+	for _, at := range []int{0, 1, content.BatchBlocks, 6*content.BatchBlocks + 2, len(records) - 1} {
 		for want, rest := range map[error]func(context.Context, *Reply) error{
 			nil: func(_ context.Context, reply *Reply) error { return reply.Send(joined(records, at, len(records))) },
 			errFull: func(ctx context.Context, reply *Reply) error {

@@ -94,7 +94,7 @@ func (r *Reply) Send(records Records) error {
 	case records.Wide:
 		return r.sendStoredWide(records)
 	}
-	parts := make([][]byte, 0, BatchBlocks)
+	parts := make([][]byte, 0, content.BatchBlocks)
 	for at, record := range records.each(r.file.Size) {
 		if r.follows {
 			record = record[:headLen(r.file.Size, at)]
