@@ -26,7 +26,7 @@ func straggle(g *grid) straggler {
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
 	s.first = s.slow.take()
-	helper := g.pilot("helper") // on the same host, so never a racer
+	helper := g.pilot("helper")                     // on the same host, so never a racer
 	for done := map[uint32]bool{}; len(done) < 8; { // the last ones would be cut
 		b := helper.takeFrom(s.slow, s.hanging(), 30*time.Second)
 		req := helper.success(b, "a", "b")

@@ -231,3 +231,17 @@ func TestANewLeaderGivesBackTheRoomOfJobsThatShareAnOversizedInput(t *testing.T)
 		t.Errorf("bound %v", bound)
 	}
 }
+
+func TestASecondCopyIsNotEvictedFirstWhileItIsBeingCompleted(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a", 1, 2, 3)
+	g.hold("b", 1, 9)
+	g.hold("c", 9)
+	for _, region := range []string{"a", "b"} {
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: region})
+	}
+	g.submit(Task{User: "u"}, many(30, reading(1, 2, 3))...)
+	if g.pass(5); g.ranks["b"][1] == HeldElsewhere || g.ranks["b"][9] != HeldElsewhere {
+		t.Errorf("the ranks are %v", g.ranks["b"])
+	}
+}

@@ -159,7 +159,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
 		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
-	j.Columns = j.Selection()
+	j.Columns = g.Selection(j)
 	if !g.Planned() {
 		j.CutFrom = j.End
 	}

@@ -29,6 +29,7 @@ type Task struct {
 	Jobs        uint32
 	Needs       Needs  // what every one of its jobs needs at least
 	Streams     bool   // its jobs read only what they ask for
+	StreamsOn   string // but only on pilots with this tag, if it is set. Others copy whole files.
 	Saving      Saving // of those of its jobs that save
 	Priority    int    // among its user's tasks, highest first
 	Delivered   bool   // its outputs are copied to a destination, wherever they were committed

@@ -30,7 +30,7 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 				rank, stranded = max(rank, spec.Wanted), true
 			case r == holder(f, j) && (j.Home == nil && (j.Nearest == nil || !f.HeldIn(j.Nearest, j.Columns)) || j.Home != nil && !f.HeldIn(j.Home, j.Columns)):
 				rank = max(rank, spec.Wanted) // from here it can be copied
-			case j.Home == nil || j.Spots[r.Index].Lack == 0:
+			case j.Home == nil, j.Spots[r.Index].Lack == 0, j.Nearest == r: // or each file of a second copy would push out the last
 				rank = max(rank, spec.Ordinary)
 			}
 		}

@@ -21,8 +21,8 @@ func (p *Stager) mayStage(j *state.Job, r *state.Region) bool {
 
 // locate works out afresh where j can run, and at what cost.
 func (p *Stager) locate(j *state.Job) {
-	if j.Columns != j.Selection() {
-		j.Survey()
+	if columns := p.Selection(j); columns != j.Columns {
+		j.Survey(columns)
 	}
 	var newest state.Novelty
 	if len(j.Avoid) > 0 {

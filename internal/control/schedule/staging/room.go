@@ -17,6 +17,16 @@ func (p *Stager) owner(f *state.File, r *state.Region) *state.Cache {
 	return r.Caches[0]
 }
 
+// keeper returns the cache of r that has f, or else the one that would fetch it.
+func keeper(p *Stager, f *state.File, r *state.Region) *state.Cache {
+	for i := range f.Held {
+		if c := f.Held[i].Cache; c.Region == r {
+			return c
+		}
+	}
+	return p.owner(f, r)
+}
+
 // A roomOf says how much room a cache has for a job that asks for so many bytes of it.
 type roomOf func(c *state.Cache, asked int64) int64
 
@@ -27,7 +37,7 @@ func (p *Stager) holds(r *state.Region, inputs []state.Input, bytes func(*state.
 		if f := in.File; f.Stamp != p.stamp && f.Size > 0 {
 			f.Stamp = p.stamp
 			if n := bytes(f); n > 0 {
-				p.owner(f, r).Asked += n + state.FileOverhead
+				keeper(p, f, r).Asked += n + state.FileOverhead
 			}
 		}
 	}

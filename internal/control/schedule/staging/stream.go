@@ -22,7 +22,7 @@ func (p *Stager) Ratio(j *state.Job) float64 {
 	const unseen = 0.3 // a task that has not been seen yet gets the benefit of the doubt
 	t, ratio := &j.Task.Appetite, unseen
 	switch {
-	case !j.Task.Streams, j.Starved, j.Columns != nil:
+	case !j.Task.Streams, j.Starved, j.Columns != nil, j.Task.Columns != nil:
 		return 1
 	case t.Lacked > 0:
 		ratio = max(t.Missed/t.Lacked, min(t.Read/(t.Of+1), sparse)/2)

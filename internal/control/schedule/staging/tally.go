@@ -9,10 +9,11 @@ import (
 
 // A tally is a file's value to one region, while its readers are being added up. Each counts its gain for each byte that it lacks.
 type tally struct {
-	whole, sparse float64 // of readers that need all of it, and of those that could do with some unknown part
-	sparseShare   float64 // how many times the latter would fetch it
-	claims        []claim // of those that read known columns
-	scale         float64 // of all those
+	whole, sparse float64    // of readers that need all of it, and of those that could do with some unknown part
+	sparseShare   float64    // how many times the latter would fetch it
+	claims        []claim    // of those that read known columns
+	scale         float64    // of all those
+	want          state.Want // room for that of its choice, which lasts until the next
 }
 
 type claim struct {
@@ -54,20 +55,18 @@ func (t *tally) choose(f *state.File, r *state.Region) choice {
 	}
 	slices.SortStableFunc(t.claims, func(a, b claim) int { return cmp.Compare(b.value, a.value) })
 	held := f.In(r)
-	next, some, goal, gain := choice{Candidate: best.Candidate}, choice{}, held, 0.0
+	next, some, goal, gain := choice{Candidate: best.Candidate, want: t.want[:0]}, choice{}, held.Grow(f), 0.0
 	for _, c := range t.claims {
 		if held.Covers(c.columns) {
 			continue
 		}
-		if n := len(next.want); n > 0 {
-			goal = goal.With(f, next.want[n-1:])
-		}
 		gain += c.value * t.scale * float64(held.Lack(f, c.columns))
-		next.want, next.bytes = append(next.want, c.columns), next.bytes+goal.Lack(f, c.columns)
+		next.want, next.bytes = append(next.want, c.columns), next.bytes+goal.Add(c.columns)
 		if next.Value = gain / float64(next.bytes); next.Value > some.Value {
 			some = next
 		}
 	}
+	t.want = next.want
 	if best.Value += gain / float64(held.Lack(f, nil)); all && best.Value >= some.Value {
 		return best
 	}

@@ -40,7 +40,7 @@ func (p *Stager) impatience(j *state.Job) float64 {
 func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 	p.tallies = slices.Grow(p.tallies[:0], len(regions))[:len(regions)]
 	for k := range p.tallies {
-		p.tallies[k] = tally{claims: p.tallies[k].claims[:0], scale: float64(f.Sample())}
+		p.tallies[k] = tally{claims: p.tallies[k].claims[:0], want: p.tallies[k].want, scale: float64(f.Sample())}
 	}
 	step := f.Sample()
 	for i := 0; i < len(f.Readers); i += step {
@@ -89,7 +89,9 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 
 // choose returns the order for f that is worth most to r for each byte.
 func (p *Stager) choose(f *state.File, r *state.Region) choice {
-	return p.tally(f, p.Regions[r.Index:r.Index+1])[0].choose(f, r)
+	c := p.tally(f, p.Regions[r.Index:r.Index+1])[0].choose(f, r)
+	c.want = slices.Clone(c.want)
+	return c
 }
 
 // appraise offers f to each link that lacks it.

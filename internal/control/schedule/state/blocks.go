@@ -37,10 +37,14 @@ func (s *sketch) union(o *sketch) *sketch {
 		return o
 	}
 	both := *s
-	for i := range both {
-		both[i] |= o[i]
-	}
+	both.add(o)
 	return &both
+}
+
+func (s *sketch) add(o *sketch) {
+	for i := range s {
+		s[i] |= o[i]
+	}
 }
 
 // beyond estimates the part of s's names that o lacks.
@@ -138,11 +142,23 @@ func (b Blocks) Lack(f *File, s *Selection) int64 {
 	if s == nil {
 		return rest
 	}
-	own, fresh := s.Share*float64(f.Size), float64(rest)/float64(f.Size)
-	if b.sparse != nil && b.sparse.names != nil {
-		fresh = min(fresh, max(s.names.beyond(b.sparse.names), 1.0/64))
+	return s.beyond(b.names(), f.Size, rest)
+}
+
+// beyond estimates the bytes that s adds to a set of blocks, which has some columns and lacks the rest of a file of some size.
+func (s *Selection) beyond(names *sketch, size, rest int64) int64 {
+	own, fresh := s.Share*float64(size), float64(rest)/float64(size)
+	if names != nil && rest < size {
+		fresh = min(fresh, max(s.names.beyond(names), 1.0/64))
 	}
-	return max(int64(own*fresh), int64(own)-(f.Size-rest), 1)
+	return max(int64(own*fresh), int64(own)-(size-rest), 1)
+}
+
+func (b Blocks) names() *sketch {
+	if b.sparse == nil {
+		return nil
+	}
+	return b.sparse.names
 }
 
 // Extent is as many 64ths as b is large: its own, and for the rest the lowest. The ledger goes by those.
@@ -174,17 +190,38 @@ func (b Blocks) Meets(w Want) bool {
 
 // With returns b as it would be with what is wanted of f. Past the selections that a cache remembers, that is the whole file.
 func (b Blocks) With(f *File, w Want) Blocks {
-	for _, s := range w {
-		next := &sparse{selections: []uint64{s.ID}, names: s.names, bytes: b.Bytes(f) + b.Lack(f, s)}
-		if old := b.sparse; old != nil {
-			next.selections, next.names = append(next.selections, old.selections...), old.names.union(s.names)
-		}
-		b.sparse = next
-	}
-	if len(w) == 0 || len(b.sparse.selections) > spec.MaxSelections {
+	if len(w) == 0 || len(w)+len(b.selections()) > spec.MaxSelections {
 		return Blocks{Parts: spec.Whole}
 	}
-	return b
+	g, ids := b.Grow(f), slices.Clip(b.selections())
+	for _, s := range w {
+		g.Add(s)
+		ids = append(ids, s.ID)
+	}
+	return Blocks{b.Parts, &sparse{ids, &g.names, f.Size - g.rest}}
+}
+
+// A Growth is a set of a file's blocks while selections are added to it.
+type Growth struct {
+	size, rest int64
+	names      sketch
+}
+
+// Grow begins to add to b, whose blocks are f's.
+func (b Blocks) Grow(f *File) Growth {
+	g := Growth{size: f.Size, rest: b.Lack(f, nil)}
+	if names := b.names(); names != nil {
+		g.names = *names
+	}
+	return g
+}
+
+// Add puts in a selection that was not there, and returns the bytes that are new.
+func (g *Growth) Add(s *Selection) int64 {
+	added := s.beyond(&g.names, g.size, g.rest)
+	g.names.add(s.names)
+	g.rest = max(g.rest-added, 1)
+	return added
 }
 
 // Columns is what is known of one selection, while tasks have it.
@@ -192,6 +229,7 @@ type Columns struct {
 	Selection *Selection
 	Tasks     int
 	bytes, of float64 // as caches have measured it, lately
+	streamers streamers
 }
 
 // Measure takes word that the selection has so many bytes in files of some size.
@@ -205,9 +243,31 @@ func (c *Columns) Measure(bytes, of int64) {
 }
 
 // Selection is what j should be staged for now. One that gave up waiting for a read has shown that it reads more than its task's columns.
-func (j *Job) Selection() *Selection {
-	if j.Task.Columns == nil || j.Starved {
+func (s *Grid) Selection(j *Job) *Selection {
+	t := j.Task
+	if t.Columns == nil || j.Starved || t.StreamsOn != "" && !t.Columns.streamers.prevail(j.Class, t.StreamsOn, s.Version) {
 		return nil
 	}
-	return j.Task.Columns.Selection
+	return t.Columns.Selection
+}
+
+// streamers remembers an answer of prevail until the pilots change.
+type streamers struct {
+	class   *Class
+	version int
+	most    bool
+}
+
+// prevail reports whether three quarters of a class's cores have a tag. A job that lands on another fetches the rest of its files while it holds the slot.
+func (s *streamers) prevail(c *Class, tag string, version int) bool {
+	if s.class != c || s.version != version {
+		var tagged, all int
+		for _, sh := range c.Shapes {
+			if all += sh.Slot.Cores * sh.Pilots; slices.Contains(sh.tags, tag) {
+				tagged += sh.Slot.Cores * sh.Pilots
+			}
+		}
+		*s = streamers{c, version, 4*tagged >= 3*all}
+	}
+	return s.most
 }

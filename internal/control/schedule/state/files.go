@@ -209,13 +209,13 @@ func (s *Grid) Index(j *Job) {
 		j.Inputs[i].Reader = int32(len(f.Readers))
 		f.Readers = append(f.Readers, Reader{j, int32(i)})
 	}
-	j.Survey()
+	j.Survey(s.Selection(j))
 	j.Weigh(1)
 }
 
-// Survey gives a waiting job its task's present selection, and works out what each region lacks of that.
-func (j *Job) Survey() {
-	j.Columns, j.Wants = j.Selection(), 0
+// Survey gives a waiting job a selection, and works out what each region lacks of that.
+func (j *Job) Survey(columns *Selection) {
+	j.Columns, j.Wants = columns, 0
 	for _, in := range j.Inputs {
 		j.Wants += Blocks{}.Lack(in.File, j.Columns)
 	}
