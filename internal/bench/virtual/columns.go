@@ -14,13 +14,14 @@ import (
 // selections turns the scheduler's names for columns into the scenario's.
 type selections struct {
 	*world
-	readers map[uint64]*scenario.Job // one for each
+	readers map[uint64]*scenario.Job      // one for each
+	taught  map[*task]*schedule.Scheduler // the last leader that has learned its columns
 }
 
 // name tells the scheduler what an open task's jobs read, if that is known and the same for all.
 func (s selections) name(t *task) {
 	first := &s.Jobs[t.Jobs[0]]
-	if first.Columns == "" || s.UnnamedColumns && t.finished == 0 ||
+	if first.Columns == "" || s.UnnamedColumns && s.taught[t] != s.sched ||
 		slices.ContainsFunc(t.Jobs, func(at int) bool { return s.Jobs[at].Columns != first.Columns }) {
 		return
 	}
@@ -28,6 +29,14 @@ func (s selections) name(t *task) {
 	id := api.NewSelection("", set.Columns).ID()
 	s.readers[id] = first
 	s.sched.SetColumns(t.spec.ID, schedule.Columns{ID: id, Names: set.Columns})
+}
+
+// teach has the leader learn a task's columns from an attempt that has read them.
+func (s selections) teach(t *task) {
+	if s.UnnamedColumns && s.taught[t] != s.sched {
+		s.taught[t] = s.sched
+		s.name(t)
+	}
 }
 
 // ordered returns what a cache fetches for an order, and has it measure the selections.

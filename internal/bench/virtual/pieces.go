@@ -57,6 +57,9 @@ func (w *world) observe(a *attempt) {
 			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
 		w.sched.Observe(a.id, usage)
+		if reached > a.from {
+			w.selections.teach(&w.tasks[a.id.Task])
+		}
 		w.observe(a)
 	})
 }
@@ -134,6 +137,7 @@ func (w *world) storePart(a *attempt) {
 		if !(referee{w}).ends(a, true) {
 			return
 		}
+		w.selections.teach(&w.tasks[a.id.Task])
 		usage := w.usage(a)
 		usage.Part, usage.PartLeft = int64(steps)*w.StepOutput(u.Job), a.pilot.region != u.home
 		w.sched.End(a.id, usage)

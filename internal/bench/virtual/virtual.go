@@ -37,7 +37,7 @@ type Options struct {
 	// which it stands for. It is off because that keeps far fewer jobs on steady machines than a real night would. Turn it on to compare with a replay;
 	// see journal/model-check.md.
 	AsReplayed bool
-	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has finished.
+	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has read a file and reported.
 	UnnamedColumns bool
 	Product
 
@@ -99,7 +99,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	if w.plansPerMatch = 1; w.extended {
 		w.plansPerMatch += len(s.Pilots) / 256
 	}
-	w.selections = selections{w, map[uint64]*scenario.Job{}}
+	w.selections = selections{w, map[uint64]*scenario.Job{}, map[*task]*schedule.Scheduler{}}
 	w.loadData()
 	w.loadWork()
 

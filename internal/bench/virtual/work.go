@@ -402,10 +402,8 @@ func (w *world) report(a *attempt) {
 	w.sched.End(a.id, usage)
 	if a.job.whole() {
 		t.finished, t.ranS = t.finished+1, t.ranS+a.from+a.job.savedLag+usage.Computed
-		if w.UnnamedColumns && t.finished == 1 {
-			w.selections.name(t)
-		}
 	}
+	w.selections.teach(t)
 	w.commit(a.job.job, a.pilot.region)
 	w.end(a.job)
 }
