@@ -23,8 +23,8 @@ import (
 const (
 	// locateAhead is for how many of a source's orders that is done before their turn.
 	locateAhead = 32
-	// maxHelpers bounds the processes that read descriptions.
-	maxHelpers = 8
+	// maxHelpers bounds the processes that read descriptions, and helperMemory each of them.
+	maxHelpers, helperMemory = 8, 1 << 30
 	// helperPatience is how long one waits for bytes. The order then waits alone, and starts again, so a slow source holds up no other.
 	helperPatience = time.Second
 )
@@ -45,7 +45,10 @@ type locator struct {
 }
 
 func newLocator() *locator {
-	return &locator{turns: make(chan struct{}, maxHelpers), defined: map[uint64]*api.Selection{}, measured: map[uint64]*api.Measured{}}
+	return &locator{
+		reader: rootfile.Reader{Memory: helperMemory}, turns: make(chan struct{}, maxHelpers),
+		defined: map[uint64]*api.Selection{}, measured: map[uint64]*api.Measured{},
+	}
 }
 
 func (l *locator) define(orders *api.OrdersResponse) {

@@ -4,6 +4,7 @@ package rootfile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -40,6 +42,10 @@ type Fetch func(w io.Writer, offset, length int64) error
 // A Reader reads in helper processes, so that no file can bring down its caller or leave it larger.
 // Helpers end when they have had nothing to do for a moment. The zero value is ready, and safe for concurrent use.
 type Reader struct {
+	// If set, these take the place of helperMemory and briefly.
+	Memory   int64
+	Patience time.Duration
+
 	mu   sync.Mutex
 	idle []*helper
 }
@@ -108,7 +114,7 @@ func (rd *Reader) askBriefly(ctx context.Context, q question, fetch Fetch) (repl
 	const tooMuch = BadFileError("its description is too large")
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	left, since, fetched := briefly, time.Now(), int64(0)
+	left, since, fetched := cmp.Or(rd.Patience, briefly), time.Now(), int64(0)
 	timer := time.AfterFunc(left, func() { cancel(tooMuch) })
 	defer timer.Stop()
 	return rd.ask(ctx, q, func(w io.Writer, offset, length int64) error {
@@ -130,7 +136,8 @@ func (rd *Reader) take() (*helper, error) {
 		h.expiry.Stop()
 		return h, nil
 	}
-	h := &helper{cmd: &exec.Cmd{Path: "/proc/self/exe", Args: []string{helperName}, Env: []string{"GOMAXPROCS=1"}}}
+	env := []string{"GOMAXPROCS=1", fmt.Sprint("GOMEMLIMIT=", cmp.Or(rd.Memory, helperMemory)/2)} // it collects garbage from half on
+	h := &helper{cmd: &exec.Cmd{Path: "/proc/self/exe", Args: []string{helperName}, Env: env}}
 	h.cmd.Stderr, h.cmd.SysProcAttr = &h.stderr, &unix.SysProcAttr{Setsid: true}
 	in, inErr := h.cmd.StdinPipe()
 	out, outErr := h.cmd.StdoutPipe()
@@ -185,7 +192,8 @@ func init() { //nolint:gochecknoinits // see above
 	if len(os.Args) != 1 || os.Args[0] != helperName {
 		return
 	}
-	_ = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: helperMemory, Max: helperMemory}) // it may be lower already
+	memory := 2 * uint64(debug.SetMemoryLimit(-1))
+	_ = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: memory, Max: memory}) // it may be lower already
 	for in, out := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout); ; {
 		var q question
 		var r reply

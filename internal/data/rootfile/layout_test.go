@@ -2,7 +2,9 @@ package rootfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
@@ -10,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 )
@@ -102,5 +105,27 @@ func TestALongDescriptionIsFetchedInOnePiece(t *testing.T) {
 	}}
 	if _, err := new(Reader).Locate(t.Context(), counted, []*api.Selection{api.NewSelection("Events", []string{"Jet_*"})}); err != nil || fetches > 4 {
 		t.Errorf("%d fetches, %v", fetches, err)
+	}
+}
+
+func TestAFileThatTakesTooMuchTimeOrMemoryIsGivenUp(t *testing.T) {
+	good := read(t, "testdata/zlib.root")
+	huge := bytes.Clone(good)
+	const lengthToClass = 4 + 4 + 2 + 2 + 4 + 4
+	for rest := huge; ; {
+		at := bytes.Index(rest, []byte("\x05TTree\x06Events"))
+		if at < 0 {
+			break
+		}
+		binary.BigEndian.PutUint32(rest[at-lengthToClass:], 1100<<20)
+		rest = rest[at+1:]
+	}
+	// How a helper dies of that depends on the runtime, and on the race detector.
+	if _, err := locateIn(t, &Reader{Memory: 1 << 30}, huge, "Events", "x"); !strings.Contains(fmt.Sprint(err), "reading it ended in") && !errors.Is(err, io.EOF) {
+		t.Errorf("a record that claims more than the helper may have: %v", err)
+	}
+	_, err := locateIn(t, &Reader{Patience: time.Nanosecond}, good, "Events", "x")
+	if _, bad := errors.AsType[BadFileError](err); !bad {
+		t.Errorf("with no time: %v", err)
 	}
 }

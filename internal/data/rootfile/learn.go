@@ -63,8 +63,8 @@ func learn(r io.ReaderAt, size int64, read Ranges, finished bool) (s selection, 
 }
 
 // wanted returns the columns that a program asked for, and their size. Readers take more than that: the first chunks, and
-// what lies between two chunks that are near each other. So first chunks count only if no other was read, and a column
-// counts if half was read of what it has in the stretch of the file that was. onlyFirst says that there are others, all unread.
+// what lies between two chunks that are near each other. So a column counts if half was read of the later chunks that it has
+// in the stretch of the file that was, and its first chunk speaks only for want of those. onlyFirst says that no later chunk was read, though there are some.
 func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, bytes int64, onlyFirst bool) {
 	later := func(c *column) Ranges { // equal pages are stored once
 		return slices.DeleteFunc(slices.Clone(c.chunks), func(chunk Range) bool { return chunk == c.chunks[0] })
@@ -77,11 +77,11 @@ func (o *object) wanted(wasRead func(Range) bool) (wanted map[*column]bool, byte
 			}
 		}
 	}
-	wanted = map[*column]bool{}
+	wanted, allFirst := map[*column]bool{}, mostly(wasRead, o.firstChunks(nil))
 	for _, c := range o.columns {
 		judged := slices.DeleteFunc(later(c), func(chunk Range) bool { return !Ranges{stretch}.Cover(chunk) })
 		onlyFirst = onlyFirst || stretch.End == 0 && len(later(c)) > 0
-		if stretch.End == 0 || len(later(c)) == 0 {
+		if stretch.End == 0 || len(later(c)) == 0 || len(judged) == 0 && !allFirst {
 			judged = c.chunks[:min(len(c.chunks), 1)]
 		}
 		if mostly(wasRead, judged) {

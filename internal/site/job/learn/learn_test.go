@@ -102,3 +102,11 @@ func TestOtherFormatsTeachNothingAndCostBoundedMemory(t *testing.T) {
 		t.Errorf("it keeps %d ranges", len(l.inputs[0].read))
 	}
 }
+
+func TestAProgramInTheMiddleOfItsSecondClusterTeachesAllItsColumns(t *testing.T) {
+	l := watch(t, rootfiletest.Tree(t, 1, 4)).byHand()
+	l.read(1, "b", "g")
+	l.read(2, "b")
+	l.want(false, "")
+	l.want(false, "b,g")
+}
