@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
@@ -47,6 +48,7 @@ type grid struct {
 type testStore struct {
 	*node.Node
 	stop   func()
+	disks  []disks.Spec
 	frozen sync.RWMutex                 // held for writing while no byte may move
 	moved  atomic.Int64                 // bytes of requests to it, and of its answers
 	intake atomic.Pointer[rate.Limiter] // if set, the bytes a second that reach it
@@ -87,7 +89,9 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 func (g *grid) start(s *testStore) {
 	n := g.Join(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE, Region: s.Region, Site: s.Site, Address: s.Address}, s.Dir)
 	n.Listener = freezer{n.Listener, s}
-	s.Node, s.stop = n, g.Run(n, func(ctx context.Context) error { return Run(ctx, n, g.cfg) })
+	cfg := g.cfg
+	cfg.Disks = s.disks
+	s.Node, s.stop = n, g.Run(n, func(ctx context.Context) error { return Run(ctx, n, cfg) })
 }
 
 func (g *grid) wipe(s *testStore) {

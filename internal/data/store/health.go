@@ -31,10 +31,10 @@ func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
 
 // space is a checkpoint.Space. A sick store has none free, so that caches send their copies to another.
 func (s *server) space() (used, free int64) {
-	if s.sick() != nil {
+	if s.own.Sick(hungAfter*s.patience()) != nil {
 		return 0, 0
 	}
-	usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
+	usage, _ := s.own.Usage() // status reports a disk that cannot be measured
 	return usage.Bytes, usage.Free
 }
 
@@ -43,7 +43,7 @@ func (s *server) probeDisk(ctx context.Context) error {
 	var last error
 	return s.probes.serve(ctx, s.patience, func() error {
 		err := s.disk.Probe()
-		if err != nil && last == nil {
+		if err != nil && last == nil && s.sick() != nil {
 			s.Log.Error("taking no part until the disk works again", "error", err)
 		}
 		last = err

@@ -70,11 +70,11 @@ func TestASickStoreTakesNoCopiesOfCheckpoints(t *testing.T) {
 	var failure error
 	s := &server{Node: newGrid(t, Config{}).Matchmaker}
 	var err error
-	s.disk, err = packs.Open(packs.Config{Dir: t.TempDir(), Capacity: 1 << 20, Log: s.Log, Sync: func(*os.File) error { return failure }})
+	s.own, err = packs.Open(packs.Config{Dir: t.TempDir(), Capacity: 1 << 20, Log: s.Log, Sync: func(*os.File) error { return failure }})
 	check(t, err)
-	defer s.disk.Close()
+	defer s.own.Close()
 	for _, failure = range []error{nil, syscall.EIO, nil} {
-		_ = s.disk.Probe() // Reserve tells
+		_ = s.own.Probe() // Reserve tells
 		if err := checkpoint.Space(s.space).Reserve(1); (err == nil) != (failure == nil) {
 			t.Errorf("with the disk giving %v: %v", failure, err)
 		}

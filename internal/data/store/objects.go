@@ -173,7 +173,9 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	}
 	holdings := s.holdings()
 	m, err := s.manifest(id)
-	if err != nil {
+	if errors.Is(err, packs.ErrUnreadable) {
+		return nil, packs.ErrNotFound // so that it is sent again
+	} else if err != nil {
 		return nil, err
 	}
 	receipt, err := s.secondCopy(beat.Follow(r.Context()), shipment{id, m.Size, packs.Once, s.opener(id, beat.Watch)})

@@ -108,7 +108,7 @@ func (s *server) storeBody(r *http.Request, body io.Reader) (*api.Upload, error)
 }
 
 func (s *server) spool(r *http.Request, body io.Reader) (string, error) {
-	usage, err := s.disk.Usage()
+	usage, err := s.own.Usage()
 	if err != nil {
 		return "", err
 	}

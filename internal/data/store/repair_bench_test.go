@@ -33,7 +33,7 @@ import (
 //nolint:gochecknoglobals // flags
 var (
 	objects = flag.Int("objects", 100_000, "for BenchmarkRepair")
-	disks   = flag.String("disks", "", "a `folder` in which BenchmarkRepair keeps the disks that it fills, so that its next run only copies them")
+	disksAt = flag.String("disks", "", "a `folder` in which BenchmarkRepair keeps the disks that it fills, so that its next run only copies them")
 )
 
 // BenchmarkRepair takes three stores that hold two copies of many objects through a start, two hours, a restart and a
@@ -42,7 +42,7 @@ func BenchmarkRepair(b *testing.B) {
 	const lease = 2 * time.Second
 	r := &repairRun{}
 	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{Sync: r.sync}, "s0", "s1", "s2")
-	g.fillDisks(cmp.Or(*disks, b.TempDir()))
+	g.fillDisks(cmp.Or(*disksAt, b.TempDir()))
 	r.grid = g
 	for b.Loop() {
 		r.phase("all start", func() { r.restart(time.Hour, g.stores...) })

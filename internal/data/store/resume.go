@@ -62,7 +62,7 @@ func (s *server) keptSoFar(r *http.Request, _ *liveness.Heartbeat) ([]byte, erro
 }
 
 func (s *server) partial(id packs.ID, size int64) (*partial, error) {
-	usage, err := s.disk.Usage()
+	usage, err := s.own.Usage()
 	if err != nil {
 		return nil, err
 	}

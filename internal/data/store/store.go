@@ -28,6 +28,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/courier"
+	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
@@ -46,6 +47,7 @@ const DefaultScrubRate = 50 << 20
 // Config is a store's own settings.
 type Config struct {
 	Capacity      int64                // bytes of objects; 0 leaves the disk as the only limit
+	Disks         []disks.Spec         // if set, new objects go there and not into the store's folder
 	ScrubRate     int64                // bytes a second; 0 is DefaultScrubRate
 	Sync          func(*os.File) error // as in packs.Config
 	LeastPatience time.Duration        // as in storeclient.Client
@@ -54,7 +56,8 @@ type Config struct {
 type server struct {
 	*node.Node
 	cfg     Config
-	disk    *packs.Store
+	disk    packs.Disks
+	own     *packs.Store // the disk of its folder, which has all but the objects on further disks
 	tail    *tail.Server
 	peers   *liveness.Client
 	racer   *storeclient.Racer
@@ -137,20 +140,6 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run, s.tail.Run)
 }
 
-func (s *server) open(ctx context.Context) (err error) {
-	if err := errors.Join(os.RemoveAll(s.spoolDir()), os.Mkdir(s.spoolDir(), 0o700)); err != nil {
-		return err
-	}
-	s.disk, err = packs.Open(packs.Config{
-		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync, Spare: s.tail.Headroom,
-		Fatal: func(err error) {
-			s.Log.Error("stopping", "error", s.Restart(ctx, err))
-			os.Exit(1) // the index cannot be closed
-		},
-	})
-	return err
-}
-
 func (s *server) patience() time.Duration {
 	return max(liveness.Patience(s.Directory().Lease()), s.cfg.LeastPatience)
 }
@@ -177,6 +166,7 @@ func (s *server) status() *api.NodeStatus {
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
+	status.Problems = append(status.Problems, s.diskProblems()...)
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}

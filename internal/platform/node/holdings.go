@@ -29,10 +29,33 @@ func (n *Node) KeepOwnCopies(dir string, copies []string) error {
 	return n.keepOwnCopies(dir, copies, n.invitation.Ca, false)
 }
 
+// ErrOtherGrid says that a folder holds what another grid has stored.
+var ErrOtherGrid = errors.New("it belongs to another grid: empty it, or name another folder")
+
+func gridMark(ca []byte) []byte { return fmt.Appendf(nil, "%x\n", sha256.Sum256(ca)) }
+
+// MarkAsOwn notes that a further folder is this grid's, unless it is another's. A mark that is only damaged is written again.
+func (n *Node) MarkAsOwn(dir string) error {
+	path, grid := filepath.Join(dir, gridFile), gridMark(n.invitation.Ca)
+	noted, _ := os.ReadFile(path)
+	differ := 0
+	for i := range min(len(noted), len(grid)) {
+		if noted[i] != grid[i] {
+			differ++
+		}
+	}
+	if differ > len(grid)/2 {
+		return ErrOtherGrid
+	} else if bytes.Equal(noted, grid) {
+		return nil
+	}
+	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir))
+}
+
 // keepOwnCopies removes the copies that are not known to be of the grid with this authority, since each grid
 // gives the same ids to other files. A node that has joined vouches for its own.
 func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool) error {
-	path, grid := filepath.Join(dir, gridFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(ca))
+	path, grid := filepath.Join(dir, gridFile), gridMark(ca)
 	noted, _ := os.ReadFile(path)
 	if len(copies) == 0 || bytes.Equal(noted, grid) {
 		return nil

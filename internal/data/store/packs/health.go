@@ -15,6 +15,8 @@ import (
 	"example.org/tess/internal/platform/pebbleio"
 )
 
+var errHung = errors.New("its disk has hung")
+
 // health is what is known of the disk as a whole. The index cannot tell, since it answers from memory.
 type health struct {
 	probing sync.Mutex
@@ -46,7 +48,7 @@ func (s *Store) Sick(limit time.Duration) error {
 	defer s.health.mu.Unlock()
 	for began := range s.health.calls {
 		if waited := time.Since(*began); waited > limit {
-			return fmt.Errorf("its disk has hung for %v", waited.Round(time.Second))
+			return fmt.Errorf("%w for %v", errHung, waited.Round(time.Second))
 		}
 	}
 	return s.health.failed
