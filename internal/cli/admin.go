@@ -75,6 +75,9 @@ func newApplyCommand() *cobra.Command {
 			if len(file.Regions) == 0 {
 				return fmt.Errorf("%s lists no region; it must describe the whole grid, as `tess admin layout` prints it", args[0])
 			}
+			if err := file.check(); err != nil {
+				return err
+			}
 			resp, err := c.Admin.Apply(cmd.Context(), &api.ApplyRequest{Layout: file.layout(), DryRun: dryRun})
 			if err != nil {
 				return err

@@ -1,6 +1,10 @@
 package cli
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/syntax/units"
 )
@@ -9,6 +13,7 @@ import (
 type gridFile struct {
 	Version      int                `yaml:"version,omitempty"`
 	Regions      []regionEntry      `yaml:"regions"`
+	Shared       []sharedEntry      `yaml:"shared_links,omitempty"`
 	Origins      []originEntry      `yaml:"origins,omitempty"`
 	Groups       []groupEntry       `yaml:"groups,omitempty"`
 	Destinations []destinationEntry `yaml:"destinations,omitempty"`
@@ -19,9 +24,16 @@ type gridFile struct {
 const gridFileVersion = 1
 
 type regionEntry struct {
-	Name  string     `yaml:"name"`
-	Link  units.Rate `yaml:"link,omitempty"`
-	Sites []string   `yaml:"sites,flow"`
+	Name      string                `yaml:"name"`
+	Link      units.Rate            `yaml:"link,omitempty"`
+	Sites     []string              `yaml:"sites,flow"`
+	SiteLinks map[string]units.Rate `yaml:"site_links,flow,omitempty"`
+}
+
+type sharedEntry struct {
+	Name    string     `yaml:"name"`
+	Link    units.Rate `yaml:"link"`
+	Regions []string   `yaml:"regions,flow"`
 }
 
 type originEntry struct {
@@ -73,6 +85,18 @@ type providerEntry struct {
 	Scopes      []string `yaml:"scopes,flow,omitempty"`
 }
 
+// check finds what a layout would no longer show.
+func (f *gridFile) check() error {
+	for _, r := range f.Regions {
+		for _, site := range slices.Sorted(maps.Keys(r.SiteLinks)) {
+			if !slices.Contains(r.Sites, site) {
+				return fmt.Errorf("region %s gives a link for %q, which is not among its sites", r.Name, site)
+			}
+		}
+	}
+	return nil
+}
+
 func (f *gridFile) layout() *api.Layout {
 	s := f.Settings
 	l := &api.Layout{Settings: &api.Settings{
@@ -84,8 +108,11 @@ func (f *gridFile) layout() *api.Layout {
 	for _, r := range f.Regions {
 		l.Regions = append(l.Regions, &api.Region{Name: r.Name, LinkBytesPerS: float64(r.Link)})
 		for _, site := range r.Sites {
-			l.Sites = append(l.Sites, &api.Site{Name: site, Region: r.Name})
+			l.Sites = append(l.Sites, &api.Site{Name: site, Region: r.Name, LinkBytesPerS: float64(r.SiteLinks[site])})
 		}
+	}
+	for _, shared := range f.Shared {
+		l.SharedLinks = append(l.SharedLinks, &api.SharedLink{Name: shared.Name, LinkBytesPerS: float64(shared.Link), Regions: shared.Regions})
 	}
 	for _, o := range f.Origins {
 		l.Origins = append(l.Origins, &api.OriginLimit{Name: o.Name, EgressBytesPerS: float64(o.Egress)})
@@ -118,13 +145,19 @@ func newGridFile(l *api.Layout) *gridFile {
 		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes), Copies: s.Copies,
 	}}
 	for _, r := range l.Regions {
-		entry := regionEntry{Name: r.Name, Link: units.Rate(r.LinkBytesPerS)}
+		entry := regionEntry{Name: r.Name, Link: units.Rate(r.LinkBytesPerS), SiteLinks: map[string]units.Rate{}}
 		for _, site := range l.Sites {
 			if site.Region == r.Name {
 				entry.Sites = append(entry.Sites, site.Name)
 			}
+			if site.Region == r.Name && site.LinkBytesPerS > 0 {
+				entry.SiteLinks[site.Name] = units.Rate(site.LinkBytesPerS)
+			}
 		}
 		f.Regions = append(f.Regions, entry)
+	}
+	for _, shared := range l.SharedLinks {
+		f.Shared = append(f.Shared, sharedEntry{shared.Name, units.Rate(shared.LinkBytesPerS), shared.Regions})
 	}
 	for _, o := range l.Origins {
 		f.Origins = append(f.Origins, originEntry{o.Name, units.Rate(o.EgressBytesPerS)})

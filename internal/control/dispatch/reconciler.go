@@ -78,13 +78,19 @@ func (g *generation) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
 		Policy: g.settings.GetPolicy(), Lease: g.lease(), HalfLife: g.settings.GetHalfLifeS(),
 		MaxRunning: int(g.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
-		Links: map[string]float64{}, Egress: map[string]float64{},
+		Links: map[string]float64{}, Egress: map[string]float64{}, SiteLinks: map[string]float64{},
 	}
 	for _, g := range g.dir.GetLayout().GetGroups() {
 		cfg.GroupWeights[g.GetName()] = g.GetWeight()
 	}
 	for _, region := range g.dir.GetLayout().GetRegions() {
 		cfg.Links[region.GetName()] = region.GetLinkBytesPerS()
+	}
+	for _, site := range g.dir.GetLayout().GetSites() {
+		cfg.SiteLinks[site.GetName()] = site.GetLinkBytesPerS()
+	}
+	for _, l := range g.dir.GetLayout().GetSharedLinks() {
+		cfg.SharedLinks = append(cfg.SharedLinks, schedule.SharedLink{Rate: l.GetLinkBytesPerS(), Regions: l.GetRegions()})
 	}
 	for _, o := range g.dir.GetLayout().GetOrigins() {
 		cfg.Egress[o.GetName()] = o.GetEgressBytesPerS()

@@ -134,6 +134,8 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("a pilot is letting its other jobs finish to make room for it")
 	case w.FitFree > 0 && w.Avoided == w.FitFree:
 		say("%d pilots fit it, but it has failed on or beside the %d that have room, so it keeps its tries for another, and those are busy or away", w.Fit, w.FitFree)
+	case w.Backlogged > 0:
+		say("%d pilots fit it, and %d have room, but %d of those do not take it yet: its output would have to wait behind others for a slow link out", w.Fit, w.FitFree, w.Backlogged)
 	case w.FitFree == 0:
 		say("%d pilots fit it, and all are busy; %d users come before you in fair share", w.Fit, w.Ahead)
 	default:

@@ -82,6 +82,9 @@ func (s *State) setLayout(given *api.Layout) error {
 			return fmt.Errorf("site %s is in region %q, which is not listed", site.Name, site.Region)
 		}
 	}
+	if err := checkSharedLinks(d); err != nil {
+		return err
+	}
 	for _, group := range layout.Groups {
 		if group.QuotaBytes > 0 {
 			group.Weight = cmp.Or(group.Weight, 1)
@@ -104,6 +107,22 @@ func (s *State) setLayout(given *api.Layout) error {
 		}
 	}
 	return checkProvider(layout.Login)
+}
+
+func checkSharedLinks(d *api.Directory) error {
+	for _, l := range d.Layout.SharedLinks {
+		if !(l.LinkBytesPerS > 0) {
+			return fmt.Errorf("shared link %s needs a link above 0", l.Name)
+		}
+		for _, region := range l.Regions {
+			if d.Region(region) == nil {
+				return fmt.Errorf("shared link %s has region %q, which is not listed", l.Name, region)
+			} else if first := d.SharedLink(region); first != l {
+				return fmt.Errorf("region %s is behind the shared links %s and %s, and can be behind only one", region, first.Name, l.Name)
+			}
+		}
+	}
+	return checkNames("shared link", d.Layout.SharedLinks, checkName)
 }
 
 type named interface {
@@ -129,6 +148,7 @@ func checkNames[T named](kind string, items []T, check func(string) error) error
 func describeChanges(before, after *api.Layout) []string {
 	return slices.Concat(
 		listChanges("region", before.Regions, after.Regions), listChanges("site", before.Sites, after.Sites),
+		listChanges("shared link", before.SharedLinks, after.SharedLinks),
 		listChanges("origin", before.Origins, after.Origins), listChanges("group", before.Groups, after.Groups),
 		listChanges("destination", before.Destinations, after.Destinations),
 		fieldChanges("settings", before.Settings, after.Settings), fieldChanges("login", before.Login, after.Login))

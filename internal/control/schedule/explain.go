@@ -20,12 +20,13 @@ type Wait struct {
 	// Time is what a pilot must have left: the job's limit, or else what it is expected to take.
 	Time float64
 
-	Fit      int  // pilots that could run it
-	FitFree  int  // of those, the ones that have room now
-	Avoided  int  // and of those, the ones that it keeps away from, since it has failed there
-	Capped   bool // its user runs as many jobs as a user may
-	Draining bool // a pilot is making room for it
-	Ahead    int  // users with work whose share comes before its user's
+	Fit        int  // pilots that could run it
+	FitFree    int  // of those, the ones that have room now
+	Avoided    int  // and of those, the ones that it keeps away from, since it has failed there
+	Backlogged int  // or that do not take it, since other outputs wait to leave there
+	Capped     bool // its user runs as many jobs as a user may
+	Draining   bool // a pilot is making room for it
+	Ahead      int  // users with work whose share comes before its user's
 
 	// Region is where it is closest to ready, among those with pilots that fit, and Missing what that lacks.
 	Region         string
@@ -90,6 +91,8 @@ func (s *Scheduler) Explain(spec Job) Wait {
 				w.FitFree++
 				if j != nil && s.state.Avoids(j, p) {
 					w.Avoided++
+				} else if j != nil && (j.Spots[p.Shape.Region.Index].Choked || !j.Need.Band.Within(s.state.PilotBand(p))) {
+					w.Backlogged++
 				}
 			}
 		}

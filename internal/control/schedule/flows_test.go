@@ -116,3 +116,13 @@ func TestOnlyDeliveriesCountInARegionThatKeepsItsOutputs(t *testing.T) {
 		}
 	}
 }
+
+func TestRegionsBehindOneLinkKeepToItsCapTogether(t *testing.T) {
+	shared := []SharedLink{{Rate: 2e6, Regions: []string{"a", "b", "empty"}}}
+	u := newUplinks(t, Config{Links: map[string]float64{"a": 5e5}, SharedLinks: shared}, map[string]float64{"a": 1e9, "b": 1e9}, "a", "b")
+	u.hold("empty")
+	task := u.write(Task{User: "u"}, 500, 4e5)
+	if u.play(1000); u.ended[task] < 90 || u.ended[task] > 110 {
+		t.Errorf("100 s of the link took %.0f s", u.ended[task])
+	}
+}

@@ -70,9 +70,7 @@ func (s *Scheduler) Configure(cfg Config) error {
 		return ErrOtherPolicy
 	}
 	s.state.Config, s.state.Weights, s.state.Forecast.Default, s.review = cfg, cmp.Or(cfg.Weights, DefaultWeights()), 10*cfg.Lease, s.state.Now
-	for _, r := range s.state.Regions {
-		r.Limit = cfg.Links[r.Name]
-	}
+	s.state.ShareLinks()
 	return nil
 }
 

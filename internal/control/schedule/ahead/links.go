@@ -51,7 +51,7 @@ func (p *Planner) busySources() (sources busy) {
 		if r.Backlog() > 0 {
 			add(nil)
 		}
-		if r.Uploads > r.Top()/4 {
+		if r.Uploads > r.Top()/4 || p.grid.Leaving(r) > r.Top() {
 			add(r)
 		}
 	}

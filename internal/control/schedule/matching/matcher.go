@@ -117,6 +117,8 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 			m.Unreserve(j)
 		} else if j.Need.Fits(p.Free) && m.Takes(p, j) {
 			return j
+		} else if j.Need.Fits(p.Free) { // the room is made, and nothing would bring p back when the rest passes
+			m.Unreserve(j)
 		}
 		return nil
 	}

@@ -14,7 +14,14 @@ type Config struct {
 	// Links and Egress are the operator's caps, in bytes a second, by region and by origin.
 	Links, Egress map[string]float64
 	// SiteLinks is what some sites' pilots can read together, in bytes a second.
-	SiteLinks map[string]float64
+	SiteLinks   map[string]float64
+	SharedLinks []SharedLink
+}
+
+// A SharedLink caps some regions' links together, each way.
+type SharedLink struct {
+	Rate    float64
+	Regions []string
 }
 
 // The policies. The last two exist for comparison: they stage nothing, and neither cut nor preempt.

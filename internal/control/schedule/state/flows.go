@@ -44,6 +44,7 @@ func (b Band) Least(o Band) Band {
 type taskFlows struct {
 	Outputs forecast.Outputs
 	reads   float64 // the bytes that one of its whole jobs is expected to read
+	blind   []int   // by region, its jobs that began there before any had shown its size
 	homes   homes
 }
 
@@ -72,6 +73,9 @@ func (s *Grid) LearnOutput(t *Task, bytes int64) {
 func (s *Grid) outputOf(t *Task) float64 {
 	if size := t.Outputs.Size(); size > 0 {
 		return size
+	}
+	if t.Delivered { // which is a hint, while few have shown anything
+		return t.reads * (s.wrote + 0.1*4*t.reads) / (s.read + 4*t.reads + 1)
 	}
 	return t.reads * s.wrote / (s.read + 1)
 }

@@ -107,6 +107,7 @@ func (s *Grid) Rebalance() {
 	if s.Counted > 0 {
 		s.Length = max(s.lengths/float64(s.Counted), 1e-3)
 	}
+	s.ShareLinks()
 	s.reviewRarities()
 	s.reviewHomes()
 	s.fadeThinnest()

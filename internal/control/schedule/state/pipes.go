@@ -9,13 +9,14 @@ import (
 
 // regionFlows is what is known of the bytes that a region's jobs read and write.
 type regionFlows struct {
-	Keeps   bool // its outputs are committed on its own stores
-	traffic traffic
-	serves  map[string]float64 // what each of its caches can send in a second
-	serving float64            // what they all can; 0 is unknown
-	sites   []*siteLink
-	uploads gauge
-	merges  [balance.Flows]float64 // the outputs of the jobs whose parts it gathers
+	Keeps    bool // its outputs are committed on its own stores
+	traffic  traffic
+	serves   map[string]float64 // what each of its caches can send in a second
+	serving  float64            // what they all can; 0 is unknown
+	sites    []*siteLink
+	uploads  gauge
+	outLimit float64                // the cap on its way out; 0 is none
+	merges   [balance.Flows]float64 // the outputs of the jobs whose parts it gathers
 	// leaving is the bytes that would still be waiting for the way out, as of leftAt, if it had carried its cap.
 	leaving, leftAt float64
 }
@@ -124,10 +125,10 @@ func (s *Grid) Send(r *Region, bytes int64) { r.leaving, r.leftAt = s.Leaving(r)
 
 // Leaving is the bytes that r's way out has yet to carry at its cap.
 func (s *Grid) Leaving(r *Region) float64 {
-	if r.Limit == 0 {
+	if r.outLimit == 0 {
 		return 0
 	}
-	return max(r.leaving-r.Limit*(s.Now-r.leftAt), 0)
+	return max(r.leaving-r.outLimit*(s.Now-r.leftAt), 0)
 }
 
 // A pipe is a limit on one flow of some cores' jobs, as it stands now.
@@ -148,10 +149,10 @@ func (p pipe) wait() float64 { return (p.queue + p.bytes[p.flow]) / p.rate }
 
 // wayOut is r's. Its rate is its cap, unless uploads pile up at a lower one.
 func (s *Grid) wayOut(r *Region) pipe {
-	out := pipe{balance.Written, r.Limit, r.Capacity(), s.Leaving(r), &r.traffic}
+	out := pipe{balance.Written, r.outLimit, r.Capacity(), s.Leaving(r), &r.traffic}
 	waiting := float64(r.uploads.waiting)
 	if rate := r.uploads.rate(s.Now); rate > 0 && waiting > max(rate*s.Length/2, 2*out.queue) {
-		out.rate, out.queue = min(rate, cmp.Or(r.Limit, Never)), waiting
+		out.rate, out.queue = min(rate, cmp.Or(r.outLimit, Never)), waiting
 	} else if r.Keeps {
 		out.flow = balance.Delivered
 	}
@@ -219,11 +220,11 @@ func (s *Grid) hold(p pipe) Band {
 
 // RegionBand is the jobs that r takes now. Outputs that are safe on its own stores may wait there.
 func (s *Grid) RegionBand(r *Region) Band {
-	if !s.Planned() || r.Limit == 0 || r.Keeps {
+	if !s.Planned() || r.outLimit == 0 || r.Keeps {
 		return Band{}
 	}
 	out := s.wayOut(r)
-	out.rate = r.Limit // a measured one may be that of a few slow pilots, which ownBand deals with
+	out.rate = r.outLimit // a measured one may be that of a few slow pilots, which ownBand deals with
 	return s.hold(out)
 }
 

@@ -51,8 +51,9 @@ func (s *Grid) Region(name string) *Region {
 			r.Boards[t].anyone = s.anyone
 		}
 	}
-	r.Limit, r.metered = s.Config.Links[name], s.Now
+	r.metered = s.Now
 	s.Regions, s.Plan.Regions = append(s.Regions, r), append(s.Plan.Regions, balance.Region{})
+	s.ShareLinks()
 	for _, j := range s.Window {
 		j.Spots = append(j.Spots, Spot{Lack: j.Wants, Absent: j.sized()})
 	}

@@ -16,6 +16,10 @@ type homes struct {
 // noteHome takes a unit that starts in r.
 func (s *Grid) noteHome(j *Job, r *Region) {
 	h := &j.Task.homes
+	if j.Task.Outputs.Size() == 0 && h.byJob[j.ID.Job] == nil {
+		j.Task.blind = grown(j.Task.blind, r)
+		j.Task.blind[r.Index]++
+	}
 	switch home := h.byJob[j.ID.Job]; {
 	case home != nil && !j.IsPiece():
 		h.byRegion[home.Index]--
@@ -24,10 +28,14 @@ func (s *Grid) noteHome(j *Job, r *Region) {
 		if h.byJob == nil {
 			h.byJob, s.cut = map[uint32]*Region{}, append(s.cut, j.Task)
 		}
-		h.byRegion = append(h.byRegion, make([]int, max(r.Index+1-len(h.byRegion), 0))...)
+		h.byRegion = grown(h.byRegion, r)
 		h.byJob[j.ID.Job] = r
 		h.byRegion[r.Index]++
 	}
+}
+
+func grown(byRegion []int, r *Region) []int {
+	return append(byRegion, make([]int, max(r.Index+1-len(byRegion), 0))...)
 }
 
 // reviewHomes adds up afresh the outputs that each region will merge, since their sizes are still being learned.
@@ -62,23 +70,39 @@ func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
 }
 
 // JudgeWaysOut keeps j, which waits, out of the regions that its output would leave after all the other work is done, if another
-// could fetch its inputs and send its output in half the time. It reports whether those regions have changed.
+// could fetch its inputs and send its output in two thirds of the time. It reports whether those regions have changed.
 func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
-	bytes := s.outputOf(j.Task) * float64(j.Share)
+	bytes := s.outputOf(j.Task)
+	if !j.Merge() {
+		bytes *= float64(j.Share)
+	}
+	unknown := j.Task.Outputs.Size() == 0 && !j.IsPiece()
 	if !j.choked && (s.thinnest[balance.Written] == 0 || bytes < s.thinnest[balance.Written]*j.Work()*0.5) || !s.Planned() {
 		return false
 	}
 	home, soonest := j.Task.homes.byJob[j.ID.Job], Never
+	if j.Merge() {
+		home = j.Resume
+	}
 	s.drains = s.drains[:0]
 	for i, r := range s.Regions {
-		s.drains = append(s.drains, s.drainTime(j, r, home, bytes))
+		stake := bytes
+		if unknown && r.outLimit*s.Capacity < s.rate*r.Capacity()/2 { // its task may be one of the few that write most
+			j.Task.blind = grown(j.Task.blind, r)
+			stake *= 3 * (1 + float64(j.Task.blind[i]))
+		}
+		s.drains = append(s.drains, s.drainTime(j, r, home, stake))
 		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || len(r.Caches) > 0 && !sp.Barred && len(r.Stalled) == 0) && s.hasPilotFor(j, r) {
 			soonest = min(soonest, s.drains[i]+float64(sp.Lack)/r.Rate())
 		}
 	}
-	late := max(s.Remaining(), 0.5*s.Length, 2*soonest)
 	j.choked = false
 	for i, drain := range s.drains {
+		late := 0.5 * s.Remaining()
+		if !s.Regions[i].Keeps { // it would be lost with its machine
+			late = min(late, 2*s.Length)
+		}
+		late = max(late, 0.5*s.Length, 1.5*soonest)
 		// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
 		sp, choked := &j.Spots[i], drain > late && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(s.Regions[i]).wait() > drain/2)
 		changed, sp.Choked, j.choked = changed || sp.Choked != choked, choked, j.choked || choked
