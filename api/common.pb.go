@@ -92,6 +92,7 @@ const (
 	Role_ROLE_STORE       Role = 9
 	Role_ROLE_CAPABILITY  Role = 10 // may do only what the claims name
 	Role_ROLE_RECEIPT     Role = 11 // proves a synced copy and permits nothing
+	Role_ROLE_SITE_CACHE  Role = 12
 )
 
 // Enum value maps for Role.
@@ -109,6 +110,7 @@ var (
 		9:  "ROLE_STORE",
 		10: "ROLE_CAPABILITY",
 		11: "ROLE_RECEIPT",
+		12: "ROLE_SITE_CACHE",
 	}
 	Role_value = map[string]int32{
 		"ROLE_UNSPECIFIED": 0,
@@ -123,6 +125,7 @@ var (
 		"ROLE_STORE":       9,
 		"ROLE_CAPABILITY":  10,
 		"ROLE_RECEIPT":     11,
+		"ROLE_SITE_CACHE":  12,
 	}
 )
 
@@ -1523,7 +1526,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x15STREAM_AS_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTREAM_AS_HTTP\x10\x01\x12\x12\n" +
 	"\x0eSTREAM_AS_ROOT\x10\x02\x12\x12\n" +
-	"\x0eSTREAM_AS_FILE\x10\x03*\xd7\x01\n" +
+	"\x0eSTREAM_AS_FILE\x10\x03*\xec\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1542,7 +1545,8 @@ const file_api_common_proto_rawDesc = "" +
 	"ROLE_STORE\x10\t\x12\x13\n" +
 	"\x0fROLE_CAPABILITY\x10\n" +
 	"\x12\x10\n" +
-	"\fROLE_RECEIPT\x10\vB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\fROLE_RECEIPT\x10\v\x12\x13\n" +
+	"\x0fROLE_SITE_CACHE\x10\fB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_common_proto_rawDescOnce sync.Once

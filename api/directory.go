@@ -78,7 +78,7 @@ func Addresses(nodes []*Node) []string {
 	return addresses
 }
 
-// ForRegion keeps what a reader in a region needs: the settings, its relays and caches,
+// ForRegion keeps what a reader in a region needs: the settings, its relays and caches, its sites' caches,
 // the stores and the matchmakers.
 func (d *Directory) ForRegion(region string) *Directory {
 	trimmed := &Directory{Epoch: d.GetEpoch(), Layout: &Layout{Settings: d.GetLayout().GetSettings()}}
@@ -86,7 +86,7 @@ func (d *Directory) ForRegion(region string) *Directory {
 		switch n.GetRole() {
 		case Role_ROLE_STORE, Role_ROLE_MATCHMAKER:
 			trimmed.Nodes = append(trimmed.Nodes, n)
-		case Role_ROLE_RELAY, Role_ROLE_CACHE:
+		case Role_ROLE_RELAY, Role_ROLE_CACHE, Role_ROLE_SITE_CACHE:
 			if n.GetRegion() == region {
 				trimmed.Nodes = append(trimmed.Nodes, n)
 			}

@@ -11,10 +11,14 @@ import (
 func Duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
 
 // Word is the role as users type it: "cache" for ROLE_CACHE.
-func (r Role) Word() string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
+func (r Role) Word() string {
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")), "_", "-")
+}
 
 // ParseRole undoes [Role.Word]. An unknown word gives ROLE_UNSPECIFIED.
-func ParseRole(word string) Role { return Role(Role_value["ROLE_"+strings.ToUpper(word)]) }
+func ParseRole(word string) Role {
+	return Role(Role_value["ROLE_"+strings.ToUpper(strings.ReplaceAll(word, "-", "_"))])
+}
 
 // Object names end in a slash so that, as a prefix, a name matches itself alone.
 

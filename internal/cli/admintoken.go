@@ -103,7 +103,7 @@ func newIssueCommand() *cobra.Command {
 	req := new(api.IssueTokenRequest)
 	var life time.Duration
 	var save string
-	cmd := adminCommand("issue ROLE NAME", "Print a token for a user, robot, admin, site, matchmaker, relay, cache, origin or store", 2,
+	cmd := adminCommand("issue ROLE NAME", "Print a token for a user, robot, admin, site, matchmaker, relay, cache, site-cache, origin or store", 2,
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			req.Role, req.Name = api.ParseRole(args[0]), args[1]
 			if args[0] == "robot" {
@@ -146,7 +146,7 @@ A user's, robot's or admin's token goes into client.yaml. A server's goes to its
 A robot's name is closed to people from then on, whether they log in or are issued a token.`
 	f := cmd.Flags()
 	f.StringVar(&req.Region, "region", "", "the region of a relay, a cache, or a store that is not central")
-	f.StringVar(&req.Site, "site", "", "where a store stands; copies go to stores at different sites")
+	f.StringVar(&req.Site, "site", "", "where a site-cache or a store stands; copies go to stores at different sites")
 	f.StringVar(&req.OnlyUser, "only-user", "", "limit a site's token to this `USER`'s jobs, for machines that cannot isolate jobs")
 	f.StringArrayVar(&req.Groups, "group", nil, "a user's group; may repeat, and the first one's weight counts")
 	f.Var((*units.Duration)(&life), "lifetime", "how long it lasts; 0 is until revoked (default 365d for a user, otherwise 0)")

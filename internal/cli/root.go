@@ -47,7 +47,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 		newGetCommand(), newExportCommand(), newKeepCommand(), newQuotaCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newLoginCommand(),
 		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
 	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand(), newVersionCommand())
-	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newOriginCommand(), newStoreCommand(),
+	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newSiteCacheCommand(), newOriginCommand(), newStoreCommand(),
 		newPilotCommand(), newFactoryCommand(), newGatewayCommand())
 	guardFlags(root)
 	return root

@@ -86,6 +86,8 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 			if !n.Node.Draining {
 				add(checkVote, "%s does not vote: %s", name, cmp.Or(found.abstaining[n.Node.Name], "it is down or behind"))
 			}
+		case n.Node.Role == api.Role_ROLE_SITE_CACHE: // see findWarnings
+			continue
 		case !n.Up && !hasStandIn(state, n.Node):
 			add(checkServer, "%s is down, and no other takes its place", name)
 		}
@@ -149,12 +151,23 @@ func roomElsewhere(state *api.GridState) bool {
 }
 
 // findWarnings says what one more fault would make a problem. That fails no check: a store can still be restarted or upgraded safely.
-func findWarnings(nodes []*api.NodeState, policy placement.Policy) []string {
+func findWarnings(nodes []*api.NodeState, policy placement.Policy) (warnings []string) {
+	for _, n := range nodes {
+		switch {
+		case n.Node.Role != api.Role_ROLE_SITE_CACHE:
+		case !n.Up:
+			warnings = append(warnings, fmt.Sprintf("site-cache %s is down, so site %s reads past it", n.Node.Name, n.Node.Site))
+		default:
+			for _, p := range reported(n.Node, n.Status) {
+				warnings = append(warnings, p.text)
+			}
+		}
+	}
 	short := policy.Shortfall(nodes)
 	if short == 0 {
-		return nil
+		return warnings
 	}
-	return []string{fmt.Sprintf("the stores could not absorb the loss of one: the others would lack room to copy %s of outputs again; add a store, or free space", units.Size(short).Human())}
+	return append(warnings, fmt.Sprintf("the stores could not absorb the loss of one: the others would lack room to copy %s of outputs again; add a store, or free space", units.Size(short).Human()))
 }
 
 // furtherCopies says what keeps the stores' counts from showing that each object has as many copies as the settings ask.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 )
@@ -40,6 +41,9 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	state, err := s.latest(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if req.Role == api.Role_ROLE_SITE_CACHE && !s.Known(queue.Nights) {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a site-cache needs every matchmaker to be of release 0.7 or later: upgrade them first"))
 	}
 	resp, err := state.Issue(req)
 	if err == nil {

@@ -52,7 +52,7 @@ func NewService(machine *Machine, log *replica.Replica, q *queue.Queue) *Service
 
 // Servers are the roles that may call Join and Watch.
 func Servers() []api.Role {
-	return []api.Role{api.Role_ROLE_MATCHMAKER, api.Role_ROLE_RELAY, api.Role_ROLE_CACHE, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE}
+	return []api.Role{api.Role_ROLE_MATCHMAKER, api.Role_ROLE_RELAY, api.Role_ROLE_CACHE, api.Role_ROLE_SITE_CACHE, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE}
 }
 
 func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }

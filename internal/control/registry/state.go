@@ -131,13 +131,19 @@ func (s *State) checkClaims(c *api.Claims) error {
 		if s.Directory.Site(c.Site) == nil {
 			return fmt.Errorf("there is no site %q; add it with `tess admin apply`", c.Site)
 		}
+	case api.Role_ROLE_SITE_CACHE:
+		site := s.Directory.Site(c.Site)
+		if site == nil {
+			return fmt.Errorf("a site-cache needs one of the grid's sites, and there is none named %q", c.Site)
+		}
+		c.Region = site.Region
 	case api.Role_ROLE_RELAY, api.Role_ROLE_CACHE:
 		if c.Region == "" {
 			return fmt.Errorf("a %s needs a region", c.Role.Word())
 		}
 	case api.Role_ROLE_ADMIN, api.Role_ROLE_USER, api.Role_ROLE_MATCHMAKER, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE:
 	default:
-		return errors.New("the role must be user, admin, site, matchmaker, relay, cache, origin or store")
+		return errors.New("the role must be user, admin, site, matchmaker, relay, cache, site-cache, origin or store")
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func (h *Handle) Preload(first, end int64) (until int64, wait func()) {
 		return until, func() {}
 	}
 	slices.SortFunc(spans, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
-	const piece = 128 << 10                        // the kernel cuts a wish to the disk's largest request or its read-ahead, which may be this small
+	const piece = 128 << 10 // the kernel cuts a wish to the disk's largest request or its read-ahead, which may be this small
 	for _, span := range spans {
 		for at := span[0]; at < span[1]; at += piece {
 			_ = unix.Fadvise(h.fd, at, min(piece, span[1]-at), unix.FADV_WILLNEED)

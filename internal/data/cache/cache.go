@@ -1,4 +1,4 @@
-// Package cache is a region's cache server.
+// Package cache is a region's cache server, and a site's (site.go).
 //
 // Each file has one owner among the region's caches, and only the owner fetches it from
 // outside. Any other cache that is asked for the file reads it from the owner, until it has
@@ -38,6 +38,8 @@ type Cache struct {
 	Blocks *disks.Set
 
 	node *node.Node
+	// site is set in a site's cache, which has no members, stager or other sources.
+	site *siteSource
 	// incarnation tells this start of the cache from the others.
 	incarnation       uint64
 	members           *members
@@ -70,7 +72,7 @@ type Cache struct {
 	// wideOnly is when a server last refused part of a wide block; nil if none has.
 	wideOnly atomic.Pointer[time.Time]
 	relogged relogged
-	formers  formers
+	formers  answers[fileAt, any]
 
 	mu   sync.Mutex
 	runs map[fileOn][]*run // they never overlap
@@ -115,34 +117,40 @@ func openDisks(n *node.Node, cfg Config) (*disks.Set, error) {
 	return disks.Open(disks.Config{Disks: cfg.Disks, Flash: cfg.Flash, Claim: claim, Lease: func() time.Duration { return n.Directory().Lease() }, Log: n.Log})
 }
 
-// New opens the cache's disks, and adds its handlers to n.
+// newReadable makes what a region's cache and a site's have in common.
+func newReadable(n *node.Node, cfg Config) (*Cache, error) {
+	blocks, err := openDisks(n, cfg)
+	if err != nil {
+		return nil, err
+	}
+	c := &Cache{Blocks: blocks, node: n, runs: map[fileOn][]*run{}, fitness: newFitness(), link: newLink(), speed: speed{port: portSpeed()}}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.registerMetrics()
+	n.SetStatus(c.status)
+	return c, nil
+}
+
+// New opens the disks of a region's cache, and adds its handlers to n.
 func New(n *node.Node, cfg Config) (*Cache, error) {
 	accessLog, err := content.OpenAccessLog(cfg.AccessLog, n.Log)
 	if err != nil {
 		return nil, err
 	}
-	blocks, err := openDisks(n, cfg)
+	c, err := newReadable(n, cfg)
 	if err != nil {
 		accessLog.Close()
 		return nil, err
 	}
-	saves, room := blocks.Saves()
+	saves, room := c.Blocks.Saves()
 	room.Withhold(progressLimit(saves.Size))
-	c := &Cache{
-		Blocks: blocks, node: n, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[fileOn][]*run{},
-		fitness: newFitness(), peers: sealed.NewClient(n.Dialer), speed: speed{port: portSpeed()},
-	}
-	c.life, c.stop = context.WithCancel(context.Background())
+	c.accessLog, c.incarnation, c.peers = accessLog, rand.Uint64()|1, sealed.NewClient(n.Dialer, api.Role_ROLE_CACHE)
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)
 	c.members.asked = func(address, server string) { go c.vouch(address, server) }
-	c.link = newLink()
 	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
 	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
 	c.inbound, c.outbound = newPacer(n, c.members, inboundPath), newPacer(n, c.members, outboundPath)
-	c.stager, c.bound = newStager(c), loadBoundFiles(n, blocks)
+	c.stager, c.bound = newStager(c), loadBoundFiles(n, c.Blocks)
 	c.loadCounters()
-	c.registerMetrics()
-	n.SetStatus(c.status)
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle(content.Route, content.Handler(c.lend), auth.Data, api.Role_ROLE_CACHE)
 	n.Handle("POST "+membersPath, http.HandlerFunc(c.serveProbe), auth.Data, api.Role_ROLE_CACHE)

@@ -39,6 +39,7 @@ type fileOn struct {
 // waits for the same run, and whoever still wants one after it has failed starts another.
 type run struct {
 	entry      *api.File
+	capability string // of the reader that started it, in a site's cache
 	want       content.File
 	first, end int64
 	failures   int // of the runs before it
@@ -63,18 +64,22 @@ type run struct {
 // stride says how to fetch a file, and whether this cache owns it. A reader is never fetched for more than an eighth of its disk ahead.
 func (c *Cache) stride(file *disks.File, entry *api.File, windows int64) (s stride, owned bool) {
 	s = stride{length: peerRun, depth: peerDepth, room: peerDepth}
-	owner, _ := c.members.around(entry.GetId())
-	if owner == nil {
+	if c.site == nil {
+		owner, _ := c.members.around(entry.GetId())
+		owned = owner == nil
+	}
+	if owned {
 		s = c.link.stride(windows)
 	}
 	most := file.DiskSize() / 8 / content.BlockSize
 	s.length, s.depth, s.soon = min(s.length, most), min(s.depth, most), min(s.soon, most)
-	return s, owner == nil
+	return s, owned
 }
 
 // claim returns the run that fetches the first block of [from, end) that is not held,
 // starting one if there is none. It returns nil if all are held. The caller will want no block from until on.
-func (c *Cache) claim(file *disks.File, entry *api.File, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
+func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
+	entry := in.GetFile()
 	id := fileOn{file.Store(), entry.GetId()}
 	urgent := need >= blockstore.Urgent
 	if file.Intend(end); urgent {
@@ -126,7 +131,7 @@ func (c *Cache) claim(file *disks.File, entry *api.File, from, end, until int64,
 		return nil, err
 	}
 	r := &run{
-		entry: entry, want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: need == blockstore.Passing,
+		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: need == blockstore.Passing,
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })

@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"example.org/tess/internal/data/content"
@@ -11,33 +10,14 @@ import (
 )
 
 // formersFor is for how long a former owner's word stands that it has some of a file, or none.
+// A file's columns are hundreds of runs, and the answer is nearly always none.
 const formersFor = time.Second
-
-// formers has the questions that were lately put to former owners. A file's columns are hundreds of runs, and the answer is nearly always no.
-type formers struct {
-	mu    sync.Mutex
-	since time.Time
-	asked map[fileAt]func() error
-}
-
-func (f *formers) once(key fileAt, ask func() error) error {
-	f.mu.Lock()
-	if time.Since(f.since) > formersFor {
-		f.since, f.asked = time.Now(), map[fileAt]func() error{}
-	}
-	if f.asked[key] == nil {
-		f.asked[key] = sync.OnceValue(ask)
-	}
-	answer := f.asked[key]
-	f.mu.Unlock()
-	return answer()
-}
 
 // askIfHeld first asks for no blocks, which a cache refuses if it neither holds nor is fetching any of the file.
 func (c *Cache) askIfHeld(f content.Fetch, deliver deliverFunc) error {
 	none := f
 	none.First, none.Count = 0, 0
-	err := c.formers.once(fileAt{f.ID, f.Name}, func() error { return c.askFormer(none, nil) })
+	_, err := c.formers.once(fileAt{f.ID, f.Name}, formersFor, func() (any, error) { return nil, c.askFormer(none, nil) })
 	if errors.Is(err, content.ErrUnavailable) || errors.Is(err, liveness.ErrSilent) {
 		return err
 	}

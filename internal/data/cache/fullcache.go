@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/platform/dial"
 )
@@ -28,8 +29,8 @@ var errAskRelays = fmt.Errorf("%w until the relays answer", blockstore.ErrNoRoom
 
 // claim is Cache.claim for a reader.
 func (r *reading) claim(from, end int64, failures int) (*run, error) {
-	c := r.cache
-	run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Urgent, failures)
+	c, in := r.cache, &api.Input{File: r.entry, Capability: r.capability}
+	run, err := c.claim(r.file, in, from, end, r.end, blockstore.Urgent, failures)
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
 	}
@@ -37,7 +38,7 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 		if word := c.bound.latest(); word == nil {
 			return nil, errAskRelays
 		} else if word.complete {
-			if run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
+			if run, err := c.claim(r.file, in, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
 				return run, err
 			}
 		}
@@ -46,7 +47,7 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 		c.node.Log.Warn("passing blocks through memory, without keeping them", "reason", err)
 	}
 	c.passed.Store(new(time.Now()))
-	return c.claim(r.file, r.entry, from, end, r.end, blockstore.Passing, failures)
+	return c.claim(r.file, in, from, end, r.end, blockstore.Passing, failures)
 }
 
 // hasWaited reports whether a refusal of room has lasted long enough. One reader's wait counts for

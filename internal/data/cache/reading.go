@@ -19,10 +19,11 @@ const maxVanished = 4
 
 // reading is one reader's way through blocks [at, end) of a file.
 type reading struct {
-	cache   *Cache
-	entry   *api.File
-	file    *disks.File
-	at, end int64
+	cache      *Cache
+	entry      *api.File
+	file       *disks.File
+	capability string // in a site's cache
+	at, end    int64
 	// ahead is the first block that was neither held nor in flight when last looked at.
 	ahead int64
 	// missed is how many of the blocks were not held at the start.
@@ -91,7 +92,7 @@ func (r *reading) awaitBlock(ctx context.Context) error {
 		r.file.Discard(r.at) // after the pause, by when the run that brought the block has let go of it
 	}
 	run, err := r.claim(r.at, r.end, r.tries.failures)
-	if errors.Is(err, blockstore.ErrNoRoom) {
+	if errors.Is(err, blockstore.ErrNoRoom) && c.site == nil {
 		return r.awaitRoom(ctx, err)
 	}
 	r.refused = time.Time{}
@@ -110,7 +111,7 @@ func (r *reading) awaitBlock(ctx context.Context) error {
 		r.vanished++
 		return err
 	}
-	if errors.Is(err, disks.ErrRefusing) {
+	if errors.Is(err, disks.ErrRefusing) || c.site != nil {
 		return err
 	}
 	r.ahead = r.at

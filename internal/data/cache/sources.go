@@ -29,6 +29,9 @@ type deliverFunc = func(content.File, content.Block) error
 
 // fetch gets a run's blocks from the file's owner or, if that is this cache, from whoever else has them.
 func (c *Cache) fetch(r *run, deliver deliverFunc) error {
+	if c.site != nil {
+		return c.site.fetch(c.life, &api.Input{File: r.entry, Capability: r.capability}, r.first, r.end, deliver)
+	}
 	for {
 		if err := c.fetchAsOwned(r, deliver); !errors.Is(err, errNotOwner) {
 			return err

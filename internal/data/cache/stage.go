@@ -238,7 +238,7 @@ func (p *stagingPass) fetch(ctx context.Context, blocks iter.Seq2[int64, int64])
 	}
 	for from, end := range blocks {
 		for from < end {
-			r, err := c.claim(p.file, entry, from, end, math.MaxInt64, blockstore.Patient, p.order.tries.failures) // more orders will follow
+			r, err := c.claim(p.file, &api.Input{File: entry}, from, end, math.MaxInt64, blockstore.Patient, p.order.tries.failures) // more orders will follow
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
 				p.file.Store().AwaitAnswer(ctx)
 				continue

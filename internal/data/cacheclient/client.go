@@ -33,12 +33,15 @@ func Patience(d *api.Directory) time.Duration { return max(d.Lease()/4, time.Sec
 type Client struct {
 	// GiveUp, if set before the first read, replaces giveUpAfter.
 	GiveUp time.Duration
+	// Site, if set before the first read, has that site's caches asked first.
+	Site string
 
 	region    string
 	directory func() *api.Directory
 	caches    *sealed.Client
 	failed    *liveness.Client
 	referrals referrals
+	site      siteCaches
 }
 
 // ErrUnreachable is the error of a read that every cache of the region has kept failing.
@@ -48,8 +51,13 @@ var errNoCache = errors.New("the region has no cache")
 
 // New returns a client of the caches that the newest directory lists for region.
 func New(dialer *dial.Dialer, region string, directory func() *api.Directory) *Client {
-	probes := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
-	return &Client{region: region, directory: directory, caches: sealed.NewClient(dialer), failed: liveness.NewClient(probes)}
+	reach := func(role api.Role) (*sealed.Client, *liveness.Client) {
+		return sealed.NewClient(dialer, role), liveness.NewClient(&http.Client{Transport: dialer.Bulk(role)})
+	}
+	c := &Client{region: region, directory: directory, site: siteCaches{costs: map[string]cost{}}}
+	c.caches, c.failed = reach(api.Role_ROLE_CACHE)
+	c.site.client, c.site.failed = reach(api.Role_ROLE_SITE_CACHE)
+	return c
 }
 
 // HTTP returns a client for other requests to the same caches. A cache that fails either is avoided by both.
@@ -59,11 +67,16 @@ func (c *Client) HTTP() *liveness.Client { return c.failed }
 func (c *Client) Close() {
 	c.failed.CloseIdleConnections()
 	c.caches.Close()
+	c.site.failed.CloseIdleConnections()
+	c.site.client.Close()
 }
 
 // MissCounter is a writer that Copy tells of the bytes that a cache did not hold when it was asked for them.
 // They are whole blocks, and count for every reader that waited for them.
 type MissCounter interface{ Missed(bytes int64) }
+
+// BlockKeeper is a writer that Copy gives whole blocks with their proofs, in place of bytes.
+type BlockKeeper interface{ Keep(sealed.Batch) error }
 
 // Copy writes length bytes of a file, from offset, to w. Only verified bytes are written,
 // and memory does not grow with length. It waits out trouble for up to the grid's max_wait, so its
@@ -84,6 +97,11 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		cancel(fmt.Errorf("read %s: no origin has sent any of it for the grid's max_wait: %w", entry.GetPath(), content.ErrUnavailable))
 	})
 	defer r.starving.Stop()
+	if length > 0 && c.Site != "" {
+		if c.askSite(ctx, r); r.writeErr != nil {
+			return r.writeErr
+		}
+	}
 	corrupt, deadline := 0, time.Time{}
 	for failures := 0; r.at < r.end || entry.UncheckedEmpty(); failures++ {
 		before := r.at
@@ -132,7 +150,11 @@ func (c *Client) round(ctx context.Context, r *read) error {
 		r.fetch.Address, r.fetch.Patience = cache.GetAddress(), Patience(d)
 		req.First, req.Count = content.Span(r.at, r.end-r.at)
 		req.MayRefer = !referred && i == 0 && len(caches) > 1
-		err = c.caches.Do(ctx, r.fetch, r.deliver)
+		if len(c.own(d)) > 0 {
+			err = c.timed(ctx, c.caches, "", d, r)
+		} else {
+			err = c.caches.Do(ctx, r.fetch, r.deliver)
+		}
 		if errors.Is(err, sealed.ErrBusy) && req.GetMayRefer() {
 			c.referrals.add(id)
 			return c.round(ctx, r)
@@ -171,7 +193,11 @@ func (r *read) deliver(b sealed.Batch) error {
 	data := b.Data[r.at-start : min(r.end-start, int64(len(b.Data)))]
 	r.at += int64(len(data))
 	r.starving.Stop()
-	_, r.writeErr = r.w.Write(data)
+	if keeper, ok := r.w.(BlockKeeper); ok {
+		r.writeErr = keeper.Keep(b)
+	} else {
+		_, r.writeErr = r.w.Write(data)
+	}
 	r.starving.Reset(r.maxWait)
 	return r.writeErr
 }

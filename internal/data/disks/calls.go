@@ -31,11 +31,11 @@ func (c *calls) account() {
 	c.since = now
 }
 
-// do makes a call, which returns how many bytes it moved.
-func (c *calls) do(call func() (bytes int64)) {
+// do makes a call that counts as so many at once, and returns how many bytes it moved.
+func (c *calls) do(depth int, call func() (bytes int64)) {
 	c.mu.Lock()
 	c.account()
-	c.out++
+	c.out += depth
 	c.ages[0]++
 	began := c.looks
 	c.mu.Unlock()
@@ -43,7 +43,7 @@ func (c *calls) do(call func() (bytes int64)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.account()
-	c.out--
+	c.out -= depth
 	c.ages[min(c.looks-began, len(c.ages)-1)]--
 	c.work += 1 + float64(bytes)/(1<<20)
 }

@@ -36,7 +36,7 @@ func TestOnlyADiskThatIsSlowBesideTheOthersIsSetAside(t *testing.T) {
 			for i := range 2 * fullDepth { // each call waits behind the others at its disk
 				running.Go(func() {
 					for ctx.Err() == nil {
-						s.disks.all[i%2].calls.do(func() int64 { time.Sleep(fullDepth * c.costs[i%2]); return 0 })
+						s.disks.all[i%2].calls.do(1, func() int64 { time.Sleep(fullDepth * c.costs[i%2]); return 0 })
 					}
 				})
 			}

@@ -13,7 +13,9 @@ import (
 
 const (
 	// A read of leastSweep blocks or more has up to sweepBlocks of them loaded in one go, so that a hard disk streams more than it seeks.
-	leastSweep, sweepBlocks = 2 * content.BatchBlocks, 16 << 20 / content.BlockSize
+	leastSweep, sweepBlocks = 2 * content.BatchBlocks, 32 << 20 / content.BlockSize
+	// With sweepsAtOnce the disk always has the next at hand, and a short read waits behind no more.
+	sweepsAtOnce = 2
 	// MaxRefused and maxGarbled are how often a disk may refuse a block's read, or garble it, each time after a new fetch.
 	MaxRefused, maxGarbled = 2, 8
 )
@@ -59,6 +61,7 @@ func (s *Set) open(id uint64, open func(*disk) *blockstore.Handle) *File {
 	if h == nil {
 		return nil
 	}
+	s.files.Add(1)
 	f := &File{Handle: h, id: id, home: place{disk: d, usable: d.whileUsable(), handle: h}}
 	if d := s.flash.home(id); d != nil {
 		f.flash = place{disk: d, usable: d.whileUsable(), handle: d.CopyOf(h)}
@@ -68,6 +71,7 @@ func (s *Set) open(id uint64, open func(*disk) *blockstore.Handle) *File {
 
 // Close releases the file.
 func (f *File) Close() {
+	f.home.disk.set.files.Add(-1)
 	if f.Handle.Close(); f.flash.handle != nil {
 		f.flash.handle.Close()
 	}
@@ -121,7 +125,7 @@ func take(turns diskturns.Turns, waiting func() context.Context) error {
 func (p *place) read(waiting func() context.Context, first, end int64, use func(sealed.Records) error) (next int64, err error) {
 	d := p.disk
 	if end-first >= leastSweep && (first < p.swept[0] || first >= p.swept[1]) {
-		if err := p.sweep(waiting, first, min(end, first+sweepBlocks)); err != nil {
+		if err := p.sweep(waiting, first, min(end, first+d.set.sweepLength())); err != nil {
 			return first, err
 		}
 	}
@@ -131,7 +135,7 @@ func (p *place) read(waiting func() context.Context, first, end int64, use func(
 	buf := d.set.buffers.Get().(*sealed.Buffer) // only now, or a crowd would have one each
 	defer d.set.buffers.Put(buf)
 	var records sealed.Records
-	d.calls.do(func() int64 {
+	d.calls.do(1, func() int64 {
 		records, err = p.handle.Read(first, end, buf)
 		return int64(len(records.Bytes))
 	})
@@ -145,6 +149,11 @@ func (p *place) read(waiting func() context.Context, first, end int64, use func(
 	return records.End, use(records)
 }
 
+// sweepLength keeps what all readers have loaded within a quarter of the machine's memory, or it would be dropped before it was sent.
+func (s *Set) sweepLength() int64 {
+	return min(max(s.memory/4/content.BlockSize/s.files.Load(), 2*leastSweep), sweepBlocks)
+}
+
 func (p *place) sweep(waiting func() context.Context, first, end int64) error {
 	d := p.disk
 	if lacks, _ := p.handle.Unstored(first, first+leastSweep); lacks < first+leastSweep {
@@ -154,7 +163,7 @@ func (p *place) sweep(waiting func() context.Context, first, end int64) error {
 		return err
 	}
 	defer d.sweeps.Give()
-	d.calls.do(func() int64 {
+	d.calls.do(fullDepth/sweepsAtOnce, func() int64 {
 		d.asking.Lock()
 		until, wait := p.handle.Preload(first, end)
 		d.asking.Unlock()
@@ -208,7 +217,7 @@ func (w *Writer) onDisk(call func() error) (err error) {
 	if w.at.usable.Err() != nil || d.writes.Take(w.at.usable) != nil {
 		return context.Cause(w.at.usable)
 	}
-	d.calls.do(func() int64 { err = call(); return 0 })
+	d.calls.do(1, func() int64 { err = call(); return 0 })
 	d.writes.Give()
 	switch {
 	case w.Passing() || errors.Is(err, blockstore.ErrReplaced): // which says nothing of the disk

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
@@ -45,6 +47,8 @@ type Set struct {
 	buffers                 sync.Pool    // of sealed.Buffer
 	flashBytes, copiedBytes atomic.Int64 // read from flash, and written to it
 	changed                 chan struct{}
+	memory                  int64        // the machine's
+	files                   atomic.Int64 // that are open
 	// regrouped says that the disks in use are not those whose files the leader was told of.
 	regrouped atomic.Bool
 	asked     map[uint64]*disk // whose eviction the last Changes asked for
@@ -87,6 +91,11 @@ func (t *tier) home(id uint64) *disk {
 // Open loads the disks side by side. One that is slow to load joins later, and one that cannot be loaded is left out, unless all are.
 func Open(cfg Config) (*Set, error) {
 	s := &Set{cfg: cfg, changed: make(chan struct{}, 1), asked: map[uint64]*disk{}}
+	var machine unix.Sysinfo_t
+	if err := unix.Sysinfo(&machine); err != nil {
+		return nil, err
+	}
+	s.memory = int64(machine.Totalram) * int64(machine.Unit)
 	s.buffers.New = func() any { return new(sealed.Buffer) }
 	opened := make(chan error, len(cfg.Disks)+len(cfg.Flash))
 	for t, specs := range map[*tier][]Spec{&s.disks: cfg.Disks, &s.flash: cfg.Flash} {

@@ -26,6 +26,7 @@ const (
 // Client reads from caches. It is safe for concurrent use.
 type Client struct {
 	dialer *dial.Dialer
+	role   api.Role
 	rooms  sync.Pool
 
 	mu sync.Mutex
@@ -37,10 +38,10 @@ type Client struct {
 	closed      bool
 }
 
-// NewClient returns a client with no connections yet.
-func NewClient(dialer *dial.Dialer) *Client {
+// NewClient returns a client of the servers of one role, with no connections yet.
+func NewClient(dialer *dial.Dialer, role api.Role) *Client {
 	return &Client{
-		dialer: dialer, pools: map[string]*pool{},
+		dialer: dialer, role: role, pools: map[string]*pool{},
 		rooms: sync.Pool{New: func() any { return newRoom() }},
 	}
 }
@@ -160,7 +161,7 @@ func cause(ctx context.Context, err error) error {
 func (c *Client) connect(ctx context.Context, f Fetch) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(f.Patience, minConnect))
 	defer cancel()
-	secure, err := c.dialer.Upgrade(ctx, api.Role_ROLE_CACHE, f.Address, path, protocol, "")
+	secure, err := c.dialer.Upgrade(ctx, c.role, f.Address, path, protocol, "")
 	if err != nil {
 		return nil, err
 	}

@@ -87,7 +87,7 @@ func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
 // startWith leaves the file to serve.
 func startWith(t *testing.T, serve func(context.Context, *api.ReadRequest, *Reply) error) *fixture {
 	g := nodetest.New(t, nil)
-	f := &fixture{t: t, client: NewClient(g.Matchmaker.Dialer)}
+	f := &fixture{t: t, client: NewClient(g.Matchmaker.Dialer, api.Role_ROLE_CACHE)}
 	t.Cleanup(f.client.Close)
 	f.node = g.Join(&api.Node{Name: "c", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
 	f.wire = &wire{Listener: f.node.Listener}

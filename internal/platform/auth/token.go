@@ -32,6 +32,8 @@ const (
 	Relay   Audience = "relay"   // relays
 	Data    Audience = "data"    // caches, origins, and stores when they serve blocks
 	Store   Audience = "store"   // stores
+	// Nobody takes no token. Its key only shows that a site's cache follows rotations.
+	Nobody Audience = "nobody"
 )
 
 // Audiences lists the keys that a server of the role holds.
@@ -43,6 +45,8 @@ func Audiences(role api.Role) []Audience {
 		return []Audience{Relay}
 	case api.Role_ROLE_CACHE, api.Role_ROLE_ORIGIN:
 		return []Audience{Data}
+	case api.Role_ROLE_SITE_CACHE:
+		return []Audience{Nobody}
 	case api.Role_ROLE_STORE:
 		return []Audience{Data, Store}
 	default:

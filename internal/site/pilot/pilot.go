@@ -161,6 +161,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
+	data.caches.Site = p.uplink.site
 	p.stores, p.checkpoints = data.stores, data.checkpoints
 	site, _ := auth.Peek(p.cfg.Invitation.GetToken()) // the grid has just accepted it
 	p.outbox = storeclient.NewOutbox(p.stores, site.GetName(), p.notice.came)

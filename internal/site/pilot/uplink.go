@@ -19,12 +19,12 @@ import (
 
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
 type uplink struct {
-	dialer     *dial.Dialer
-	name       string
-	region     string
-	grid       api.GridClient
-	toGrid     *http.Client
-	relayConns *relayconn.Client
+	dialer       *dial.Dialer
+	name         string
+	region, site string
+	grid         api.GridClient
+	toGrid       *http.Client
+	relayConns   *relayconn.Client
 
 	mu       sync.Mutex
 	session  string
@@ -98,7 +98,7 @@ func (u *uplink) renew(ctx context.Context) error {
 	}
 	u.mu.Lock()
 	if u.entered.IsZero() {
-		u.region = resp.GetRegion()
+		u.region, u.site = resp.GetRegion(), resp.GetSite()
 	}
 	u.entered = time.Now()
 	moved := u.region != resp.GetRegion()
