@@ -245,3 +245,29 @@ func TestASecondCopyIsNotEvictedFirstWhileItIsBeingCompleted(t *testing.T) {
 		t.Errorf("the ranks are %v", g.ranks["b"])
 	}
 }
+
+func TestAWideJobStartsThoughTheCachesWereFullWhenItsPilotEmptied(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", 1, 2, 3)
+	pinnable := func(files int64) { g.SetTraffic("a", Traffic{Capacity: 9 * gib, Pinnable: files*gib + gib/2}) }
+	pinnable(3)
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
+	g.submit(Task{User: "u"}, Job{})
+	g.match()
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Tags: []string{"other"}})
+	narrow, wide := reading(1, 2), reading(3)
+	narrow.Needs.Tags, wide.Needs.Cores = []string{"other"}, 2
+	g.submit(Task{User: "u"}, narrow)
+	g.match()
+	g.submit(Task{User: "v"}, wide)
+	if g.pass(3); g.state.Window[0].Reserved == nil {
+		t.Fatal("no pilot makes room")
+	}
+	pinnable(2)
+	for want := range 2 {
+		g.finish(1)
+		if bound := g.pass(10); len(bound) != want {
+			t.Fatalf("after %d jobs, bound %v", want+1, bound)
+		}
+	}
+}

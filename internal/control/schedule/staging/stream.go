@@ -22,7 +22,7 @@ func (p *Stager) Ratio(j *state.Job) float64 {
 	const unseen = 0.3 // a task that has not been seen yet gets the benefit of the doubt
 	t, ratio := &j.Task.Appetite, unseen
 	switch {
-	case !j.Task.Streams, j.Starved, j.Columns != nil, j.Task.Columns != nil:
+	case j.Starved, j.Columns != nil, !p.Streams(j):
 		return 1
 	case t.Lacked > 0:
 		ratio = max(t.Missed/t.Lacked, min(t.Read/(t.Of+1), sparse)/2)
@@ -48,6 +48,7 @@ func (p *Stager) missBudget(r *state.Region) float64 {
 }
 
 // considerStreaming lets j into the region where fetching what it reads is worth most, if that beats what the link is staging.
+// One that cannot wait goes where it would be fed fastest.
 func (p *Stager) considerStreaming(j *state.Job) {
 	ratio := p.Ratio(j)
 	if j.Nearest == nil || !p.Planned() || ratio == 1 && !slices.ContainsFunc(j.Spots, func(sp state.Spot) bool { return sp.Overflows }) {
@@ -77,7 +78,11 @@ func (p *Stager) considerStreaming(j *state.Job) {
 		case !overflows && (staged && r.Tight() && !j.Express || !p.roomFor(r, loadOf(j, ratio), p.untouchable(r, j.Express))):
 			continue
 		}
-		value := (float64(p.Plan.Gains(j.Group)[i]) + 1e-9) * p.worth(j) / lack
+		// The plan's gain is highest where bytes are dearest, so by itself it would pile jobs up behind the slowest link.
+		value := r.Rate() / (max(r.MissLoad, 0) + rate)
+		if !pressed {
+			value = min(value, 1) * (float64(p.Plan.Gains(j.Group)[i]) + 1e-9) * p.worth(j) / lack
+		}
 		if r.Cores == 0 {
 			value /= 4
 		}

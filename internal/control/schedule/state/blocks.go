@@ -229,7 +229,6 @@ type Columns struct {
 	Selection *Selection
 	Tasks     int
 	bytes, of float64 // as caches have measured it, lately
-	streamers streamers
 }
 
 // Measure takes word that the selection has so many bytes in files of some size.
@@ -245,29 +244,34 @@ func (c *Columns) Measure(bytes, of int64) {
 // Selection is what j should be staged for now. One that gave up waiting for a read has shown that it reads more than its task's columns.
 func (s *Grid) Selection(j *Job) *Selection {
 	t := j.Task
-	if t.Columns == nil || j.Starved || t.StreamsOn != "" && !t.Columns.streamers.prevail(j.Class, t.StreamsOn, s.Version) {
+	if t.Columns == nil || j.Starved || !s.Streams(j) {
 		return nil
 	}
 	return t.Columns.Selection
 }
 
-// streamers remembers an answer of prevail until the pilots change.
+// streamers is an answer of Streams, which stands until the pilots change.
 type streamers struct {
 	class   *Class
 	version int
 	most    bool
 }
 
-// prevail reports whether three quarters of a class's cores have a tag. A job that lands on another fetches the rest of its files while it holds the slot.
-func (s *streamers) prevail(c *Class, tag string, version int) bool {
-	if s.class != c || s.version != version {
+// Streams reports whether j is planned for as fetching only what it reads. If that needs a tag, three quarters of the cores
+// that fit it must have the tag. On the others it fetches the rest of its files while it holds the slot.
+func (s *Grid) Streams(j *Job) bool {
+	t := j.Task
+	if t.StreamsOn == "" {
+		return t.Streams
+	}
+	if t.streamers.class != j.Class || t.streamers.version != s.Version {
 		var tagged, all int
-		for _, sh := range c.Shapes {
-			if all += sh.Slot.Cores * sh.Pilots; slices.Contains(sh.tags, tag) {
+		for _, sh := range j.Class.Shapes {
+			if all += sh.Slot.Cores * sh.Pilots; slices.Contains(sh.tags, t.StreamsOn) {
 				tagged += sh.Slot.Cores * sh.Pilots
 			}
 		}
-		*s = streamers{c, version, 4*tagged >= 3*all}
+		t.streamers = streamers{j.Class, s.Version, 4*tagged >= 3*all}
 	}
-	return s.most
+	return t.streamers.most
 }

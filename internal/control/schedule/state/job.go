@@ -19,9 +19,10 @@ type Task struct {
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
 	taskFlows
-	Columns *Columns // that its jobs read, if that is known
-	Short   bool     // it goes before other users' long tasks
-	Begun   int      // attempts
+	Columns   *Columns // that its jobs read, if that is known
+	streamers streamers
+	Short     bool // it goes before other users' long tasks
+	Begun     int  // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
 }
