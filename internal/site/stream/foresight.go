@@ -35,8 +35,8 @@ type sight struct {
 
 type column struct {
 	chunks rootfile.Ranges
-	// The chunks from first up to next have been read in a row, and those up to guessed fetched.
-	first, next, guessed int32
+	// So many of the chunks from first up to next have been read, and those up to guessed fetched.
+	read, first, next, guessed int32
 }
 
 type basket struct{ column, number int32 }
@@ -53,11 +53,11 @@ func (s *Session) sight(in *api.Input) *sight {
 }
 
 // follow notes a read, which must be counted in r.requests, and fetches what is likely to come after it.
-func (v *sight) follow(r *run, layouts *rootfile.Reader, s span) {
+func (v *sight) follow(r *run, layouts *rootfile.Reader, s span, since int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if v.columns != nil {
-		if next := v.after(s, r.extents.mayGuess()); len(next) > 0 {
+		if next := v.after(s, since, r.extents.mayGuess()); len(next) > 0 {
 			r.extents.want(next...)
 		}
 		return
@@ -96,7 +96,7 @@ func (v *sight) lookAt(r *run, layouts *rootfile.Reader, read rootfile.Ranges) {
 	case v.columns == nil && next.columns != nil:
 		v.columns, v.baskets = next.columns, next.baskets
 		for _, earlier := range v.read {
-			v.after(span{earlier.Offset, earlier.End}, 0)
+			v.after(span{earlier.Offset, earlier.End}, earlier.Offset, 0)
 		}
 		v.read = nil
 	}
@@ -104,19 +104,24 @@ func (v *sight) lookAt(r *run, layouts *rootfile.Reader, read rootfile.Ranges) {
 
 func (v *sight) place(b basket) rootfile.Range { return v.columns[b.column].chunks[b.number] }
 
-// after notes the baskets whose last bytes are in a span, and returns those that follow them, as far as they fit in room. It needs v.mu.
-func (v *sight) after(s span, room int64) (next []part) {
+// after notes the baskets that a span completes, of a read that has gone on since some offset. It returns those that follow them,
+// as far as they fit in room. It needs v.mu.
+func (v *sight) after(s span, since, room int64) (next []part) {
 	from, _ := slices.BinarySearchFunc(v.baskets, s.start+1, func(b basket, end int64) int { return cmp.Compare(v.place(b).End, end) })
 	for _, b := range v.baskets[from:] {
 		if v.place(b).End > s.end {
 			break
 		}
+		if v.place(b).Offset < since {
+			continue
+		}
 		c := &v.columns[b.column]
 		if b.number < c.next-mostBaskets || b.number > c.next+mostBaskets || c.next == 0 { // threads read a little out of order
-			c.first, c.next, c.guessed = b.number, b.number, b.number
+			c.read, c.first, c.next, c.guessed = 0, b.number, b.number, b.number
 		}
-		c.next = max(c.next, b.number+1)
-		if c.next-c.first < 2 { // ROOT reads the first of every column
+		c.read, c.next = c.read+1, max(c.next, b.number+1)
+		// ROOT reads the first of every column, and now and then one that lies between two that it wants.
+		if row := c.next - c.first; row < 2 || 10*c.read < 9*row {
 			continue
 		}
 		last := min(c.next+min(1+(c.next-c.first)/4, mostBaskets), int32(len(c.chunks)))

@@ -29,7 +29,7 @@ func TestTheNextBasketsOfTheColumnsThatAreReadComeAhead(t *testing.T) {
 				if b.check(span{read.Offset, read.End}); b.fetched.Load() > before {
 					waits++
 				}
-				b.sight(b.inputs[0]).follow(r, layouts, span{read.Offset, read.End})
+				b.sight(b.inputs[0]).follow(r, layouts, span{read.Offset, read.End}, read.Offset)
 				r.requests.Wait()
 				r.extents.fetching.Wait()
 			}

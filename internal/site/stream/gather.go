@@ -169,8 +169,9 @@ func (h *handle) read(offset, length int64) part {
 	return part{h.input, span{offset, offset + min(length, size-offset)}}
 }
 
-// follow notes a read, and fetches ahead of a program that reads straight on. It reports whether this one does.
-func (h *handle) follow(x *extents, s span) bool {
+// follow notes a read, and fetches ahead of a program that reads straight on. If it does not, it returns
+// where the reads began that this one goes on from.
+func (h *handle) follow(x *extents, s span) (since int64, straight bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if s.start < h.streak.end-extentBytes || s.start > h.streak.end+grain/4 {
@@ -178,7 +179,7 @@ func (h *handle) follow(x *extents, s span) bool {
 	}
 	h.streak.end = max(h.streak.end, s.end)
 	if h.streak.length() < streakBytes || s.length() > extentBytes { // a longer read is fetched many pieces at once as it is
-		return false
+		return h.streak.start, false
 	}
 	const step = streakBytes / 4
 	from, to := max(h.guessed, h.streak.end), (h.streak.end+min(h.streak.length()/4, mostGuessed))/step*step
@@ -186,7 +187,7 @@ func (h *handle) follow(x *extents, s span) bool {
 		h.guessed = to
 		x.want(h.read(from, to-from))
 	}
-	return true
+	return 0, true
 }
 
 // abandon notes that its reader may have given up, so that a next run finds more in the caches. There need be no handle.

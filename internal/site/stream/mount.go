@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -31,7 +32,7 @@ const mappedAhead = 128 << 10
 type Mount struct {
 	root    *fs.Inode
 	pending func(thread uint32) []syscall.Signal
-	flags   uint32 // of open files
+	direct  bool // files that bypass the kernel's cache can be mapped, as since Linux 6.6
 	serial  atomic.Uint64
 }
 
@@ -46,7 +47,7 @@ func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, map
 	if err != nil {
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
-	m, forever := &Mount{root: &fs.Inode{}, pending: pending, flags: fuse.FOPEN_KEEP_CACHE}, 1000*time.Hour // no name is used twice
+	m, forever := &Mount{root: &fs.Inode{}, pending: pending}, 1000*time.Hour // no name is used twice
 	opts := &fs.Options{EntryTimeout: &forever, AttrTimeout: &forever, MountOptions: fuse.MountOptions{
 		MaxWrite: extentBytes, MaxReadAhead: mappedAhead, ExtraCapabilities: mapsDirect,
 		SyncRead:      true, // or a read of pages would be nobody's, and hear of no signal
@@ -56,10 +57,7 @@ func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, map
 	if err != nil {
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
-	// Past the kernel's cache a read comes whole, and as it was asked. Before Linux 6.6 such a file could not be mapped.
-	if server.KernelSettings().Flags64()&mapsDirect != 0 {
-		m.flags |= fuse.FOPEN_DIRECT_IO
-	}
+	m.direct = server.KernelSettings().Flags64()&mapsDirect != 0
 	go server.Serve()
 	return m, nil
 }
@@ -141,7 +139,12 @@ func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 		return nil, 0, unix.ENOENT
 	}
 	r.noteFile(f.input, +1)
-	return &openFile{handle{input: f.input}, r, f.session.sight(f.input)}, f.mount.flags, 0
+	// Past the kernel's cache a read comes whole and as it was asked, which suits columns. Through it, many small reads in a row make one.
+	flags := uint32(fuse.FOPEN_KEEP_CACHE)
+	if f.mount.direct && strings.Contains(path.Base(f.input.GetFile().GetPath()), ".root") {
+		flags |= fuse.FOPEN_DIRECT_IO
+	}
+	return &openFile{handle{input: f.input}, r, f.session.sight(f.input)}, flags, 0
 }
 
 // Flush declines, so that closing a file never waits for the pilot.
@@ -163,8 +166,8 @@ func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset
 	defer r.requests.Done()
 	g := resp.gather([]part{p}, aheadBytes)
 	defer g.close()
-	if !h.follow(&r.extents, p.span) {
-		open.(*openFile).sight.follow(r, f.session.server.Layouts, p.span)
+	if since, straight := h.follow(&r.extents, p.span); !straight {
+		open.(*openFile).sight.follow(r, f.session.server.Layouts, p.span, min(since, p.start))
 	}
 	if g.await(ctx) != nil || ctx.Err() != nil || resp.isLate() {
 		if caller, _ := fuse.FromContext(ctx); f.mount.interrupted(g, caller.Pid) {
