@@ -35,8 +35,9 @@ type sight struct {
 
 type column struct {
 	chunks rootfile.Ranges
-	// So many of the chunks from first up to next have been read, and those up to guessed fetched.
-	read, first, next, guessed int32
+	// The chunks from first up to next have been read in a row, and those up to guessed fetched.
+	first, next, guessed int32
+	skips                int32 // how often a row has broken off
 }
 
 type basket struct{ column, number int32 }
@@ -116,12 +117,14 @@ func (v *sight) after(s span, since, room int64) (next []part) {
 			continue
 		}
 		c := &v.columns[b.column]
-		if b.number < c.next-mostBaskets || b.number > c.next+mostBaskets || c.next == 0 { // threads read a little out of order
-			c.read, c.first, c.next, c.guessed = 0, b.number, b.number, b.number
+		if skips := b.number > c.next; skips || b.number < c.first {
+			if skips && c.next > 0 {
+				c.skips++
+			}
+			c.first, c.next, c.guessed = b.number, b.number, b.number
 		}
-		c.read, c.next = c.read+1, max(c.next, b.number+1)
-		// ROOT reads the first of every column, and now and then one that lies between two that it wants.
-		if row := c.next - c.first; row < 2 || 10*c.read < 9*row {
+		// ROOT reads the first of every column, and any reader now and then one that lies beside those that it wants.
+		if c.next = max(c.next, b.number+1); c.next-c.first < 2+2*c.skips {
 			continue
 		}
 		last := min(c.next+min(1+(c.next-c.first)/4, mostBaskets), int32(len(c.chunks)))
