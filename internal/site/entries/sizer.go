@@ -21,6 +21,9 @@ type Run struct {
 
 // Sizer learns how many entries a program gets through in a given time. The zero value knows nothing.
 type Sizer struct {
+	// Slow is set once a run over all of a small range had to be given up.
+	Slow bool
+
 	least, last Run
 	start       time.Duration // what a run costs however few its entries; zero until two runs differ enough to tell
 }

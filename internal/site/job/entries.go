@@ -52,6 +52,45 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 	return d, err
 }
 
+const (
+	// A trial range costs a program up to two more starts, which for a few megabytes are most of its time. So a range of up to
+	// smallRange is first run whole, for as long as a program may take to start.
+	smallRange = 32 << 20
+	// wholeShare is how many times as long the interval between saves must be for that.
+	wholeShare = 10
+)
+
+var errNotQuick = errors.New("a small range of entries was not quickly done")
+
+// runAllOr runs the steps from step up to end, or else all that their input has up to limit, if end is a mere trial. It returns where it has ended.
+func (a *Attempt) runAllOr(ctx context.Context, step, end, limit int) (int, []outputs.File, error) {
+	if all := min(limit, a.counted.Base+a.counted.Steps); end < all && a.mayBeQuick(step, all) {
+		brief, cancel := context.WithTimeoutCause(ctx, a.runner.cfg.StartTime, errNotQuick)
+		defer cancel()
+		all = a.span.Claim(all)
+		files, err := a.runEntries(brief, step, all)
+		if !errors.Is(err, errNotQuick) {
+			return all, files, err
+		}
+		a.fallBack()
+		a.span.Unclaim(end)
+		a.runner.sizers.Use(a.b, func(s *entries.Sizer) { s.Slow = true })
+	}
+	files, err := a.runEntries(ctx, step, end)
+	return end, files, err
+}
+
+// mayBeQuick reports whether some steps of one input are few bytes, of a program of which nothing is known.
+// A task that leaves out what fails would lose them all.
+func (a *Attempt) mayBeQuick(step, end int) (unknown bool) {
+	if !a.counted.Covers(step) || a.counted.PerRun > 0 || a.b.GetMaySkip() > 0 || a.plan.SaveEvery() < wholeShare*a.runner.cfg.StartTime {
+		return false
+	}
+	input, _ := a.plan.Inputs(step)
+	a.runner.sizers.Use(a.b, func(s *entries.Sizer) { unknown = !s.Knows() && !s.Slow })
+	return unknown && a.b.GetInputs()[input].GetFile().GetSize()/int64(a.counted.Steps)*int64(end-step) <= smallRange
+}
+
 // runEntries is runStep, for steps that may have no entries, and learns how long those take that they have.
 func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]outputs.File, error) {
 	if !a.counted.Covers(step) {

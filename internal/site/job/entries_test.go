@@ -5,11 +5,14 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/plan"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // ranged is a job over two files, each with 100 entries in Events, that lists the ranges that it is given.
@@ -55,10 +58,27 @@ func TestFixedRanges(t *testing.T) {
 func TestOnlyATasksFirstJobTriesASmallRange(t *testing.T) {
 	m := newMachine(t)
 	b := ranged(m, "")
-	b.Program.SaveEveryS = 1e6
+	b.Program.SaveEveryS, b.Inputs[0] = 1e6, m.input("a", m.files[1]+strings.Repeat("\x00", smallRange+api.EntrySteps))
 	m.run(b).gives(map[string]string{"out": "a 0 1\na 1 100\nb 0 100\n"})
 	b.Id.Job++
 	m.run(b).gives(map[string]string{"out": "a 0 100\nb 0 100\n"})
+}
+
+func TestASmallFileIsRunWholeUnlessThatTakesLong(t *testing.T) {
+	m := newMachine(t, func(_ *sandbox.Config, cfg *Config) { cfg.StartTime = 5 * time.Second })
+	b := ranged(m, `echo $2 $3; [ $TESS_TASK$2$3 != 180100 ] || [ ${1##*/} = b ] || { echo cue >&2; sleep 600; }`)
+	b.Program.SaveEveryS = 1e6
+	m.run(b).gives(map[string]string{"out": "a 0 100\nb 0 100\n"})
+	b.Id.Task = 18
+	m.run(b).gives(map[string]string{"out": "a 0 1\na 1 100\nb 0 100\n", "stdout": "0 1\n1 100\n0 100\n"})
+
+	// Steps that were asked for during the long run are given up after it.
+	m.runner.sizers = plan.Sizers{}
+	var a *Attempt
+	a = m.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) { a.Trim(5000); return len(p), nil })})
+	if end := m.finish(a).GetUsage().GetEndStep(); end != api.EntrySteps/100 {
+		t.Errorf("it kept the steps up to %d", end)
+	}
 }
 
 func TestAFailureNamesItsRange(t *testing.T) {
@@ -71,6 +91,7 @@ func TestAFailureNamesItsRange(t *testing.T) {
 func TestRangesOfOtherSizesGoOnAfterAReclaim(t *testing.T) {
 	m := newMachine(t)
 	b := ranged(m, `[ $TESS_ATTEMPT$2 != 11 ] || { echo cue >&2; sleep 60; }`)
+	b.Program.SaveEveryS = 15 // so that it starts with a trial range
 	m.reclaim(b, "cue", 2e9).ends(api.Outcome_OUTCOME_RECLAIMED, "")
 	m.runner.sizers = plan.Sizers{}
 	m.run(b).tiles()

@@ -49,8 +49,8 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 	end, err := a.reach(ctx, step, limit)
 	done.End = a.span.Claim(max(end, step+1))
 	if err == nil {
+		done.End, done.Outputs, err = a.runAllOr(ctx, step, done.End, limit)
 		done.Idle = new(a.counted.Idle(step, done.End))
-		done.Outputs, err = a.runEntries(ctx, step, done.End)
 	}
 	if err == nil && a.counted.IsPart(step, done.End) {
 		done.Copied, err = a.copiedTrees(ctx, step, done.Outputs)

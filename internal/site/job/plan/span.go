@@ -16,6 +16,7 @@ type Span struct {
 	claimed int // the first that may be given up
 	end     int
 	trimmed bool
+	wanted  bool // steps have been asked for, whether or not it could give them up
 	failed  int  // the end of the steps that another machine is to try, if any
 	success bool // the program has finished a step here
 }
@@ -81,8 +82,17 @@ func (s *Span) Fail(end int) {
 func (s *Span) Trim(end int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	end = max(end, s.claimed)
+	s.wanted, end = true, max(end, s.claimed)
 	if end < s.end {
+		s.end, s.trimmed = end, true
+	}
+}
+
+// Unclaim takes back its claim on the steps from end on. If steps have been asked for it gives them all up, since it is not asked twice.
+func (s *Span) Unclaim(end int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.claimed = end; s.wanted && end < s.end {
 		s.end, s.trimmed = end, true
 	}
 }
