@@ -14,7 +14,7 @@ import (
 type diskList []disks.Spec
 
 func (l *diskList) String() string { return "" }
-func (l *diskList) Type() string   { return "DIR[=SIZE]" }
+func (l *diskList) Type() string   { return "stringArray" } // so it may be repeated
 
 // Set takes what follows the last "=" for a size, unless it has a slash. So a mistyped size does not become a folder's name.
 func (l *diskList) Set(text string) error {

@@ -280,9 +280,13 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		}
 	}
 	f = r.rest(f, server)
+	var batcher content.Batcher
+	var untold int64
 	err = u.fetch(ctx, f, last, func(file content.File, b content.Block) error {
-		due -= int64(len(b.Data))
-		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
+		due, untold = due-int64(len(b.Data)), untold+int64(len(b.Data))
+		if batcher.Ends(b.Index) || due == 0 { // all runs share the link's lock
+			urgent, untold = c.link.arrived(&r.ticket, untold), 0
+		}
 		c.counters.fetched(u.role, int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
