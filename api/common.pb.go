@@ -1029,6 +1029,7 @@ type Claims struct {
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
 	MaxBytes      int64                  `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`            // of that object; 0 is no limit
+	Owner         string                 `protobuf:"bytes,61,opt,name=owner,proto3" json:"owner,omitempty"`                                   // of that object, if it is a job's: the user whose share of the stores' room it takes
 	ReadPrefix    string                 `protobuf:"bytes,12,opt,name=read_prefix,json=readPrefix,proto3" json:"read_prefix,omitempty"`       // store capability: may read objects whose names start so
 	StoredDigest  []byte                 `protobuf:"bytes,13,opt,name=stored_digest,json=storedDigest,proto3" json:"stored_digest,omitempty"` // receipt: Stored.Digest of what store `name` has synced
 	Holdings      string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                             // receipt: the store's NodeStatus.holdings, from before it last saw the object
@@ -1170,6 +1171,13 @@ func (x *Claims) GetMaxBytes() int64 {
 		return x.MaxBytes
 	}
 	return 0
+}
+
+func (x *Claims) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
 }
 
 func (x *Claims) GetReadPrefix() string {
@@ -1478,7 +1486,7 @@ const file_api_common_proto_rawDesc = "" +
 	"wholeReads\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x05\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1497,7 +1505,8 @@ const file_api_common_proto_rawDesc = "" +
 	"fileDigest\x12!\n" +
 	"\fwrite_object\x18\n" +
 	" \x01(\tR\vwriteObject\x12\x1b\n" +
-	"\tmax_bytes\x18\v \x01(\x03R\bmaxBytes\x12\x1f\n" +
+	"\tmax_bytes\x18\v \x01(\x03R\bmaxBytes\x12\x14\n" +
+	"\x05owner\x18= \x01(\tR\x05owner\x12\x1f\n" +
 	"\vread_prefix\x18\f \x01(\tR\n" +
 	"readPrefix\x12#\n" +
 	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\x12\x1a\n" +

@@ -71,7 +71,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	}
 	settings := b.directory.GetLayout().GetSettings()
 	binding.YieldAfterS = past.YieldAfter(b.directory.Lease().Seconds(), settings.GetMaxWaitS())
-	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
+	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id), Owner: binding.GetUser()}
 	if settings.GetMaxOutputBytes() > 0 {
 		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
 		steps := int64(1)

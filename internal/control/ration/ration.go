@@ -7,11 +7,12 @@ package ration
 import (
 	"fmt"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/syntax/units"
 )
 
 // Multiple is how many times the free room one user may store.
-const Multiple = 19
+const Multiple = api.RoomMultiple
 
 // smallUpload is always let in, so that a user who is held can still send a script.
 const smallUpload = 1 << 20

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -108,6 +109,9 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	if mode != packs.Once {
 		path += "&repair=1"
 	}
+	if owner := ownerOf(ctx); owner != "" {
+		path += "&owner=" + url.QueryEscape(owner)
+	}
 	if mode == packs.Sparing {
 		path += "&sparing=1"
 	}
@@ -143,7 +147,7 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	} else if query.Has("repair") {
 		mode = packs.Beside
 	}
-	if err := s.keep(id, m, body, mode); err != nil {
+	if err := s.keep(r.Context(), id, m, body, mode); err != nil {
 		return nil, err
 	}
 	// The disk may have spoiled an earlier copy, and a store may be about to leave on the strength of this one.

@@ -71,6 +71,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		answer.Others = s.askFor(beat.Follow(r.Context()), others, ids)
 	}
 	if r.URL.Query().Has("brief") {
+		s.greetings.heard(auth.Caller(r.Context()).GetName(), r.URL.Query().Get("brief"))
 		status := s.status()
 		answer.Standing = &storeclient.Standing{Status: &api.NodeStatus{UsedBytes: status.UsedBytes, FreeBytes: status.FreeBytes, Full: status.Full}}
 	} else if len(ids) == 0 {

@@ -39,9 +39,9 @@ func (s *server) arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, 
 	return id, m, body, nil
 }
 
-func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode packs.Mode) error {
+func (s *server) keep(ctx context.Context, id packs.ID, m *parcel.Manifest, files io.Reader, mode packs.Mode) error {
 	s.leaving.cancel(id)
-	err := s.disk.Put(id.Key, m, files, mode)
+	err := s.rationed(ownerOf(ctx), id, m.Size, func() error { return s.disk.Put(id.Key, m, files, mode) })
 	if errors.Is(err, packs.ErrFull) && mode != packs.Sparing {
 		s.refused.Store(&refusal{m.Size, time.Now()})
 	} else if err == nil {
@@ -100,7 +100,7 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 		return "", err
 	}
 	kept := make(chan error, 1)
-	go func() { kept <- s.keep(id, m, bytes.NewReader(files), packs.Once) }()
+	go func() { kept <- s.keep(ctx, id, m, bytes.NewReader(files), packs.Once) }()
 	receipt, copyErr := s.secondCopy(ctx, shipment{id, m.Size, packs.Once, func() (io.ReadCloser, error) {
 		return io.NopCloser(bytes.NewReader(data)), nil
 	}})
@@ -118,7 +118,7 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest, body io.Reader) (string, error) {
 	peers := s.seconds(id.Key)
 	if len(peers) == 0 || s.peers.Avoided(peers[0].GetAddress()) {
-		return "", s.keep(id, m, body, packs.Once)
+		return "", s.keep(ctx, id, m, body, packs.Once)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -139,7 +139,7 @@ func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest,
 		receipt <- text
 	}()
 	tee := &optionalWriter{w: pass}
-	err := s.keep(id, m, io.TeeReader(body, tee), packs.Once)
+	err := s.keep(ctx, id, m, io.TeeReader(body, tee), packs.Once)
 	if tee.offered < m.FileBytes() {
 		cancel() // first, so that the other store is not blamed
 	}

@@ -8,8 +8,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/placement"
-	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/platform/auth"
 )
 
 // A store that has been away for less than this many leases is taken to be restarting, and its objects are not copied again.
@@ -65,12 +63,12 @@ func (s *server) every(ctx context.Context, step func() (more bool)) error {
 // watchPeers keeps s.view current.
 func (s *server) watchPeers(ctx context.Context) error {
 	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
-	greeter := &greeter{server: s}
+	var settled time.Time
 	return s.every(ctx, func() bool {
 		others := s.partners("")
 		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{},
 			draining: s.draining(), policy: placement.Of(s.Directory()), others: others, returns: returns}
-		answers := greeter.greet(ctx, others)
+		answers := s.greet(ctx, others)
 		for _, peer := range others {
 			name := peer.GetName()
 			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
@@ -94,37 +92,15 @@ func (s *server) watchPeers(ctx context.Context) error {
 				v.restarting[name] = true
 			}
 		}
-		// A link that came back during the asking hides stores that hold copies, which would be made again across it.
-		if returns != v.returns && len(v.up) < len(others) {
-			return true
+		// When a link comes back, the stores behind it answer one by one. What the later ones hold must not be copied across it again.
+		if returns != v.returns {
+			settled = time.Now().Add(min(s.patience(), s.Directory().Lease()))
+		}
+		if len(v.up) < len(others) && time.Now().Before(settled) {
+			return false
 		}
 		v.returns = returns
 		s.view.Store(v)
 		return false
 	})
-}
-
-// farRounds is for how many rounds the answer of a store beyond a link stands. All stores ask all, so most questions would cross one.
-const farRounds = 5
-
-// A greeter asks the other stores whether they are still there.
-type greeter struct {
-	server *server
-	round  int
-	last   map[string]storeclient.Holding
-}
-
-func (g *greeter) greet(ctx context.Context, peers []*api.Node) map[string]storeclient.Holding {
-	s, standing := g.server, map[string]storeclient.Holding{}
-	g.round++
-	due := slices.DeleteFunc(slices.Clone(peers), func(n *api.Node) bool {
-		answer, stands := g.last[n.GetName()]
-		if stands = stands && g.round%farRounds != 0 && placement.To(n, s.Region) != placement.Near; stands {
-			standing[n.GetName()] = answer
-		}
-		return stands
-	})
-	g.last = s.client.Greet(ctx, s.Token(auth.Store), due)
-	maps.Copy(g.last, standing)
-	return g.last
 }

@@ -182,6 +182,7 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 	answers := s.ask(ctx, peers, ids)
 	for _, peer := range peers {
 		if answers[peer.GetName()].Generation != v.peers[peer.GetName()].generation {
+			s.greetings.heard(peer.GetName(), answers[peer.GetName()].Generation)
 			return nil, errPeerChanged
 		}
 		uploading = append(uploading, answers[peer.GetName()].Uploading...)

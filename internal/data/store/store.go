@@ -69,6 +69,8 @@ type server struct {
 	view      atomic.Pointer[view]
 	surveyed  atomic.Pointer[view] // of the last survey to end
 	surveys   atomic.Uint64        // begun
+	greetings greetings
+	ration    ration
 	backlog   backlog
 	uploading uploading
 	partials  partials
@@ -118,17 +120,17 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
 	stripes := new(stripe.Server)
 	n.Handle(stripe.LanePath, lanes(stripes), auth.Store, capability, store)
-	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.whileWell(s.upload))), auth.Store, capability)
-	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.whileWell(s.finish)), auth.Store, capability)
+	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.whileWell(withOwner(s.upload)))), auth.Store, capability)
+	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.whileWell(withOwner(s.finish))), auth.Store, capability)
 	n.Handle("POST "+storeclient.RestPath, s.answer(s.whileWell(s.keptSoFar)), auth.Store, capability)
-	n.Handle("PUT "+storeclient.RestPath, s.answer(s.whileWell(s.uploadRest)), auth.Store, capability)
+	n.Handle("PUT "+storeclient.RestPath, s.answer(s.whileWell(withOwner(s.uploadRest))), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
 	n.Handle("PUT "+storeclient.SamplePath, stripes.Wrap(s.answer(s.whileWell(s.sample))), auth.Store, capability, store)
 	n.Handle("POST "+storeclient.WayPath, &ways{directory: n.Directory}, auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
-	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(s.acceptCopy))), auth.Store, store)
+	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(withOwner(s.acceptCopy)))), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
 	s.courier = courier.New(n, shelf{s}, s.peers)
 	n.Handle("POST "+api.DeliverPath, s.answer(s.courier.Deliver), auth.Store, api.Role_ROLE_MATCHMAKER)

@@ -87,9 +87,9 @@ func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, id
 	return c.holds(ctx, token, stores, ids, "")
 }
 
-// Greet asks the stores for no more than their generations and their room.
-func (c *Client) Greet(ctx context.Context, token string, stores []*api.Node) map[string]Holding {
-	return c.holds(ctx, token, stores, nil, "?brief=1")
+// Greet asks the stores for no more than their generations and their room, and tells them the caller's generation.
+func (c *Client) Greet(ctx context.Context, token string, stores []*api.Node, generation string) map[string]Holding {
+	return c.holds(ctx, token, stores, nil, "?brief="+url.QueryEscape(generation))
 }
 
 // Inspect asks the stores how they stand, and has each read its disk once for a ticket: all its copies if it is small or deep is set.

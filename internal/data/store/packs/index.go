@@ -172,6 +172,7 @@ func (s *Store) apply(c *change) error {
 	s.state.Bytes += c.bytes
 	s.objects.Store(s.state.Objects)
 	s.bytes.Store(s.state.Bytes)
+	s.removed.Add(max(0, -c.bytes))
 	value, _ := binary.Append(nil, binary.BigEndian, s.state)
 	_ = c.Set([]byte{'s'}, value, nil)
 	return errors.Join(c.Commit(pebble.NoSync), c.Close())

@@ -92,7 +92,7 @@ type Store struct {
 	lifted   bool // a tombstone may be gone from the index only in memory
 	buf      []byte
 
-	objects, bytes, arriving atomic.Int64
+	objects, bytes, arriving, removed atomic.Int64
 
 	queueMu sync.Mutex
 	queue   []*write // the first one's goroutine is committing, or about to
@@ -222,8 +222,8 @@ func (s *Store) Losses() uint64 { return s.losses.Load() }
 // Rebuilds counts those of the Losses in which it cannot tell what it lost.
 func (s *Store) Rebuilds() uint64 { return s.rebuilds.Load() }
 
-// Usage is what a store holds, and what it can still take.
-type Usage struct{ Objects, Bytes, Arriving, Free int64 }
+// Usage is what a store holds, what it can still take, and the bytes that it has removed since Open.
+type Usage struct{ Objects, Bytes, Arriving, Free, Removed int64 }
 
 // BelowReserve is what the store can take before it is nearly full.
 func (u Usage) BelowReserve() int64 {
@@ -240,7 +240,7 @@ func (s *Store) Usage() (Usage, error) {
 	if s.cfg.Spare != nil {
 		reserve += uint64(s.cfg.Spare())
 	}
-	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Arriving: s.arriving.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
+	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Arriving: s.arriving.Load(), Removed: s.removed.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
 	if s.cfg.Capacity > 0 {
 		u.Free = min(u.Free, s.cfg.Capacity-u.Bytes)
 	}

@@ -265,7 +265,7 @@ func (s *Set) count(of func(*Store) uint64) uint64 {
 
 // Usage is that of the disks that serve, as last measured.
 func (s *Set) Usage() (Usage, error) {
-	total := Usage{Arriving: s.arriving.Load()}
+	total := Usage{Arriving: s.arriving.Load(), Removed: int64(s.count(func(disk *Store) uint64 { return uint64(disk.removed.Load()) }))}
 	for _, d := range s.serving() {
 		u := d.usage()
 		total.Objects, total.Bytes, total.Free = total.Objects+u.Objects, total.Bytes+u.Bytes, total.Free+u.Free

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"context"
+	"net/http"
+	"sync"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// The leader holds the jobs of users who store too much of the last room, but it cannot foresee what those that run will write.
+// So a store applies the same rule to each output as it arrives, by what it has itself taken from that user. It allows twice
+// as much, so that users are held, and told why, before their finished jobs have to wait.
+const rationMultiple = 2 * api.RoomMultiple
+
+// A ration knows, for each user, bytes that the store surely holds or is receiving. It starts from nothing, and takes whatever is deleted off every user's.
+type ration struct {
+	mu      sync.Mutex
+	taken   map[string]int64
+	removed int64 // as the disk had counted them
+}
+
+// take counts an object, unless that is too much for its user.
+func (r *ration) take(user string, size int64, usage packs.Usage) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if gone := usage.Removed - r.removed; gone > 0 {
+		for name := range r.taken {
+			r.add(name, -gone)
+		}
+		r.removed = usage.Removed
+	}
+	if had := r.taken[user]; had > 0 && (had+size)/rationMultiple > usage.Free-usage.Arriving-size && size <= usage.Free {
+		return false
+	}
+	r.add(user, size)
+	return true
+}
+
+func (r *ration) giveBack(user string, size int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.add(user, -size)
+}
+
+func (r *ration) add(user string, bytes int64) {
+	if r.taken == nil {
+		r.taken = map[string]int64{}
+	}
+	if r.taken[user] += bytes; r.taken[user] <= 0 {
+		delete(r.taken, user)
+	}
+}
+
+type ownerKey struct{}
+
+// withOwner tells those that h calls whose output a request brings, if it is a job's. Another store passes that on in the query.
+func withOwner(h handler) handler {
+	return func(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+		caller := auth.Caller(r.Context())
+		owner := caller.GetOwner()
+		if caller.GetRole() == api.Role_ROLE_STORE {
+			owner = r.URL.Query().Get("owner")
+		}
+		return h(r.WithContext(context.WithValue(r.Context(), ownerKey{}, owner)), beat)
+	}
+}
+
+func ownerOf(ctx context.Context) string {
+	owner, _ := ctx.Value(ownerKey{}).(string)
+	return owner
+}
+
+// rationed calls put, which stores an object, if its owner may have the room.
+func (s *server) rationed(owner string, id packs.ID, size int64, put func() error) error {
+	if owner == "" {
+		return put()
+	}
+	usage, err := s.disk.Usage()
+	if _, absent := s.disk.Find(id); absent == nil || err != nil {
+		return put()
+	}
+	if !s.ration.take(owner, size, usage) {
+		return refuse(http.StatusInsufficientStorage, "the last of the store's room is kept for users who store less")
+	}
+	if err = put(); err != nil {
+		s.ration.giveBack(owner, size)
+	}
+	return err
+}
