@@ -43,6 +43,7 @@ func BenchmarkExport(b *testing.B) {
 					layout := must(g.Admin.Admin.GetDirectory(b.Context(), &api.GetDirectoryRequest{})).GetLayout()
 					layout.Destinations = []*api.Destination{to}
 					must(g.Admin.Admin.Apply(b.Context(), &api.ApplyRequest{Layout: layout}))
+					g.With(b).Run("submit", "--wait", "--deliver", kind+":first", "--", "true") // SeaweedFS takes no conditional write in its first 20 s
 					stores, leaders := cpuOf(g, "store"), cpuOf(g, "matchmaker")
 					for i := 0; b.Loop(); i++ {
 						g.With(b).Run("export", task, fmt.Sprint(kind, ":out-", i))

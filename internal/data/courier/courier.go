@@ -215,21 +215,17 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 			out.Cut = append(out.Cut, f.Name)
 		}
 		file.Name = path.Join(c.GetSubfolder(), f.Name)
-		files = append(files, file)
+		files, names = append(files, file), append(names, file.Name)
 	}
 	if t.folder == nil {
 		return nil, nil
 	}
-	if t.order.GetSoleCopy() {
-		files = append(files, destination.Small(listName(c.GetSubfolder()), m.Head()))
+	sole := t.order.GetSoleCopy()
+	err = t.folder.PutAll(ctx, c.GetSubfolder(), files, sole, max(objectsAtOnce/len(t.order.GetConsignments()), 1))
+	if list := destination.Small(listName(c.GetSubfolder()), m.Head()); err == nil && sole {
+		names, err = append(names, list.Name), t.folder.Put(ctx, list, true)
 	}
-	var group errgroup.Group
-	group.SetLimit(max(objectsAtOnce/len(t.order.GetConsignments()), 1))
-	for _, f := range files {
-		group.Go(func() error { defer t.moved(); return t.folder.Put(ctx, f, t.order.GetSoleCopy()) })
-		names = append(names, f.Name)
-	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	t.delivered.Add(float64(m.FileBytes()))

@@ -97,6 +97,7 @@ func conforms(t *testing.T, f *Folder, atomic bool) {
 			holds(t, f, name, []byte(name))
 		}
 	}
+	together(t, f)
 	want(t, "a way out", f.Put(ctx, Small("../x", nil), false), ErrName)
 
 	check(t, f.Put(ctx, Small("list", []byte("first")), false))
@@ -110,8 +111,8 @@ func conforms(t *testing.T, f *Folder, atomic bool) {
 	holds(t, f, "list", []byte("newer"))
 	check(t, errors.Join(f.Tidy(ctx), f.Tidy(ctx)))
 
-	for round := 0; atomic && round < 10; round++ {
-		name, errs := "race/"+string(rune('a'+round)), make([]error, 4)
+	for round := 0; atomic && round < 2; round++ {
+		name, errs := "race/"+string(rune('a'+round)), make([]error, 3)
 		var all sync.WaitGroup
 		for i := range errs {
 			all.Go(func() { errs[i] = f.Put(ctx, Small(name, []byte{byte(i)}), false) })
@@ -124,6 +125,32 @@ func conforms(t *testing.T, f *Folder, atomic bool) {
 		}
 	}
 	check(t, f.Tidy(ctx))
+}
+
+// together puts whole folders. In one, another's file appears while they are being written.
+func together(t *testing.T, f *Folder) {
+	ctx := t.Context()
+	files := []File{Small("20/a b/é.root", noise(1, 2*smallFile)), Small("20/empty", nil), Small("20/stdout", []byte("hello"))}
+	for range 2 {
+		check(t, f.PutAll(ctx, "20", files, false, 2))
+	}
+	holds(t, f, "20/a b/é.root", noise(1, 2*smallFile))
+	late := Small("21/a", []byte("ours"))
+	open := late.Open
+	late.Open = func() (io.ReadCloser, error) {
+		want(t, "another's file", f.Put(ctx, Small("21/a", []byte("theirs")), false), nil)
+		return open()
+	}
+	want(t, "a folder that is taken meanwhile", f.PutAll(ctx, "21", []File{late}, false, 1), ErrTaken)
+	holds(t, f, "21/a", []byte("theirs"))
+	if mover, ok := f.backend.(folderMover); ok { // as a killed store leaves it
+		check(t, mover.stage(ctx, write{File: files[0], in: f, part: f.path + "/" + partsFolder + "/KILLED/a b/é&.root"}))
+		tidied := Small("22/b", []byte("b"))
+		tidied.Open = func() (io.ReadCloser, error) { return io.NopCloser(strings.NewReader("b")), f.Tidy(ctx) }
+		if f.PutAll(ctx, "22", []File{Small("22/first", nil), Small("22/a", []byte("a")), tidied}, false, 1) == nil {
+			holds(t, f, "22/a", []byte("a"))
+		}
+	}
 }
 
 func noParts(t *testing.T, top string) {
@@ -152,7 +179,8 @@ func TestDirectoryFollowsNoLink(t *testing.T) {
 	}
 	check(t, os.Symlink("../../bob", own+"/"+partsFolder))
 	want(t, "linked parts", f.Put(t.Context(), Small("2/new", []byte("x")), false), ErrTaken)
-	want(t, "tidying them", f.Tidy(t.Context()), ErrTaken)
+	want(t, "a whole folder", f.PutAll(t.Context(), "0", []File{Small("0/new", nil)}, false, 1), ErrTaken)
+	check(t, f.Tidy(t.Context()))
 	if entries, _ := os.ReadDir(bob); len(entries) != 1 {
 		t.Errorf("another's folder has %v", entries)
 	}

@@ -101,10 +101,7 @@ func (d directory) write(ctx context.Context, w write) error {
 	defer parts.Close()
 	part := path.Base(w.part)
 	defer func() { _ = unix.Unlinkat(fd(parts), part, 0) }() // or else tidy does
-	if err := fill(ctx, parts, w); err != nil {
-		return err
-	}
-	if err := w.readBack(ctx); err != nil {
+	if err := d.stage(ctx, w); err != nil {
 		return err
 	}
 	dir, err := d.open(path.Dir(w.name), true)
@@ -121,7 +118,42 @@ func (d directory) write(ctx context.Context, w write) error {
 	return failure("rename to", w.name, unix.Renameat(fd(parts), part, fd(dir), path.Base(w.name)))
 }
 
-func fill(ctx context.Context, parts *os.File, w write) error {
+func (d directory) canMove(_ context.Context, folder string, _ []string) bool {
+	dir, err := d.open(folder, false)
+	if err == nil {
+		dir.Close()
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (d directory) moveFolder(_ context.Context, from, to string) error {
+	parts, err := d.open(path.Dir(from), false)
+	if err != nil {
+		return err
+	}
+	defer parts.Close()
+	dir, err := d.open(path.Dir(to), false)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return unix.Renameat(fd(parts), path.Base(from), fd(dir), path.Base(to))
+}
+
+func (d directory) confirm(ctx context.Context, w write) error {
+	f, _, err := d.read(ctx, w.name, 0, false)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+func (d directory) stage(ctx context.Context, w write) error {
+	parts, err := d.open(path.Dir(w.part), true)
+	if err != nil {
+		return err
+	}
+	defer parts.Close()
 	mode := uint32(0o666)
 	if w.Executable {
 		mode = 0o777
@@ -138,7 +170,10 @@ func fill(ctx context.Context, parts *os.File, w write) error {
 	if err = pour(f, source, w.Size); err == nil && w.Size > 0 {
 		err = parcel.Sync(f)
 	}
-	return errors.Join(err, f.Close())
+	if err := errors.Join(err, f.Close()); err != nil {
+		return err
+	}
+	return w.readBack(ctx)
 }
 
 func (d directory) flush(folders []string) error {
@@ -156,22 +191,33 @@ func (d directory) flush(folders []string) error {
 	return group.Wait()
 }
 
-func (d directory) tidy(_ context.Context, folder string) error {
-	dir, err := d.open(folder, false)
+func (d directory) tidy(ctx context.Context, folder string) error {
+	return d.removeAll(ctx, path.Join(folder, partsFolder))
+}
+
+func (d directory) removeAll(_ context.Context, name string) error {
+	dir, err := d.open(path.Dir(name), false)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
-	parts, err := openIn(dir, partsFolder, unix.O_DIRECTORY, 0)
+	return removeIn(dir, path.Base(name))
+}
+
+func removeIn(dir *os.File, name string) error {
+	if unlessGone(unix.Unlinkat(fd(dir), name, 0)) == nil {
+		return nil
+	}
+	inner, err := openIn(dir, name, unix.O_DIRECTORY, 0)
 	if err != nil {
 		return unlessGone(err)
 	}
-	defer parts.Close()
-	names, err := parts.Readdirnames(0)
-	for _, name := range names {
-		err = errors.Join(err, unlessGone(failure("remove", name, unix.Unlinkat(fd(parts), name, 0))))
+	defer inner.Close()
+	children, err := inner.Readdirnames(0)
+	for _, child := range children {
+		err = errors.Join(err, removeIn(inner, child))
 	}
-	return errors.Join(err, unlessGone(failure("remove", partsFolder, unix.Unlinkat(fd(dir), partsFolder, unix.AT_REMOVEDIR))))
+	return errors.Join(err, unlessGone(failure("remove", name, unix.Unlinkat(fd(dir), name, unix.AT_REMOVEDIR))))
 }
 
 func unlessGone(err error) error {

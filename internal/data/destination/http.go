@@ -135,7 +135,6 @@ func (s server) read(ctx context.Context, name string, offset int64, _ bool) (io
 // flush has nothing to do: a server's answer is all the promise that it gives.
 func (server) flush([]string) error { return nil }
 
-// confirm makes sure that a file which has been given its name is found under it.
 func (s server) confirm(ctx context.Context, w write) error {
 	found, err := s.call(ctx, request{method: http.MethodHead, url: s.url(w.name)})
 	if err == nil && found.ContentLength != w.Size {

@@ -102,9 +102,7 @@ func (s s3) writeInParts(ctx context.Context, w write, source io.Reader, conditi
 	}
 	defer func() {
 		if err != nil {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), continuePatience)
-			defer cancel()
-			_ = s.abort(ctx, w.name, begun.ID) // or else tidy does
+			cleanUp(ctx, func(ctx context.Context) error { return s.abort(ctx, w.name, begun.ID) })
 		}
 	}()
 	parts, err := s.sendParts(ctx, w, source, begun.ID)

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -74,13 +75,16 @@ func (d *webDAV) write(ctx context.Context, w write) (err error) {
 	if err := d.checkName(w.name); err != nil {
 		return err
 	}
-	defer func() {
-		if err != nil {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), continuePatience)
-			defer cancel()
-			_ = d.remove(ctx, w.part) // or else tidy does
-		}
-	}()
+	if err = d.stage(ctx, w); err == nil {
+		err = d.move(ctx, w)
+	}
+	if err != nil {
+		cleanUp(ctx, func(ctx context.Context) error { return d.remove(ctx, w.part) })
+	}
+	return err
+}
+
+func (d *webDAV) stage(ctx context.Context, w write) error {
 	var sum atomic.Uint32
 	put := request{method: http.MethodPut, url: d.url(w.part), size: w.Size, body: func() (io.ReadCloser, error) {
 		source, err := w.source(ctx)
@@ -93,10 +97,7 @@ func (d *webDAV) write(ctx context.Context, w write) (err error) {
 	if err := d.within(ctx, path.Dir(w.part), put); err != nil {
 		return err
 	}
-	if err := d.verify(ctx, w, sum.Load()); err != nil {
-		return err
-	}
-	return d.move(ctx, w)
+	return d.verify(ctx, w, sum.Load())
 }
 
 // A summer publishes the checksum of what has been written to it. The transport writes from a goroutine of its own.
@@ -142,9 +143,34 @@ func (d *webDAV) verify(ctx context.Context, w write, sent uint32) error {
 	return w.readBack(ctx)
 }
 
+func (d *webDAV) moveRequest(from, to string) request {
+	target := d.url(to)
+	move := request{method: "MOVE", url: d.url(from), header: http.Header{"Destination": {target.String()}, "Overwrite": {"F"}}}
+	if d.xrootd.Load() { // it does not decode the header
+		move.header.Set("Destination", target.Scheme+"://"+target.Host+target.Path)
+	}
+	return move
+}
+
+// canMove is false for a cluster, which spreads a folder's files over its servers.
+func (d *webDAV) canMove(ctx context.Context, folder string, names []string) bool {
+	if d.redirects.Load() || slices.ContainsFunc(names, func(name string) bool { return d.checkName(name) != nil }) {
+		return false
+	}
+	_, err := d.call(ctx, request{method: http.MethodHead, url: d.url(folder)})
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+func (d *webDAV) moveFolder(ctx context.Context, from, to string) error {
+	if !d.xrootd.Load() { // nginx wants that of a folder, and XRootD would make the target first
+		from, to = from+"/", to+"/"
+	}
+	_, err := d.call(ctx, d.moveRequest(from, to))
+	return err
+}
+
 func (d *webDAV) move(ctx context.Context, w write) error {
-	target := d.url(w.name)
-	move := request{method: "MOVE", url: d.url(w.part), header: http.Header{"Destination": {target.String()}, "Overwrite": {"F"}}}
+	move := d.moveRequest(w.part, w.name)
 	if w.mayReplace != nil {
 		move.header.Set("Overwrite", "T")
 		if err := w.mayReplace(); err != nil {
@@ -157,11 +183,9 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 	if !d.xrootd.Load() {
 		return d.within(ctx, path.Dir(w.name), move)
 	}
-	// XRootD does not decode the header, and would make a missing folder that others cannot read.
-	move.header.Set("Destination", target.Scheme+"://"+target.Host+target.Path)
-	d.makeFolder(ctx, path.Dir(w.name))
-	if w.mayReplace == nil { // and it ignores Overwrite
-		if _, err := d.call(ctx, request{method: http.MethodHead, url: target}); err == nil {
+	d.makeFolder(ctx, path.Dir(w.name)) // XRootD would make one that others cannot read
+	if w.mayReplace == nil {            // and it ignores Overwrite
+		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.name)}); err == nil {
 			return fs.ErrExist
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
@@ -170,7 +194,12 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 	if _, err := d.call(ctx, move); err != nil {
 		return err
 	}
-	return d.confirm(ctx, w)
+	for pause := 10 * time.Millisecond; ; pause *= 4 { // a cluster's manager hears of it a moment later
+		if err := d.confirm(ctx, w); !errors.Is(err, fs.ErrNotExist) || pause > 5*time.Second {
+			return err
+		}
+		time.Sleep(pause)
+	}
 }
 
 func (d *webDAV) remove(ctx context.Context, name string) error {
@@ -178,10 +207,18 @@ func (d *webDAV) remove(ctx context.Context, name string) error {
 	return unlessGone(err)
 }
 
-// tidy removes the parts one by one, since XRootD deletes only an empty folder.
 func (d *webDAV) tidy(ctx context.Context, folder string) error {
-	parts := path.Join(folder, partsFolder) + "/"
-	found, err := d.call(ctx, request{method: "PROPFIND", url: d.url(parts), header: http.Header{"Depth": {"1"}}})
+	return d.removeAll(ctx, path.Join(folder, partsFolder))
+}
+
+func (d *webDAV) removeAll(ctx context.Context, name string) error {
+	if !d.xrootd.Load() {
+		return d.remove(ctx, name+"/")
+	}
+	if err := d.remove(ctx, name); status(err) == 0 { // XRootD deletes only an empty folder
+		return err
+	}
+	found, err := d.call(ctx, request{method: "PROPFIND", url: d.url(name), header: http.Header{"Depth": {"1"}}})
 	if err != nil {
 		return unlessGone(err)
 	}
@@ -189,14 +226,14 @@ func (d *webDAV) tidy(ctx context.Context, folder string) error {
 		Links []string `xml:"response>href"`
 	}
 	if err := xml.Unmarshal(found.text, &listing); err != nil {
-		return fmt.Errorf("read the listing of %q: %w", parts, err)
+		return fmt.Errorf("read the listing of %q: %w", name, err)
 	}
-	for _, link := range listing.Links {
-		if name := path.Base(link); !strings.ContainsAny(name, "./") {
-			if err := d.remove(ctx, parts+name); err != nil {
+	for _, link := range listing.Links { // which it does not escape
+		if child, ok := strings.CutPrefix(path.Clean(link), d.url(name).Path+"/"); ok && d.checkName(child) == nil {
+			if err := d.removeAll(ctx, name+"/"+child); err != nil {
 				return err
 			}
 		}
 	}
-	return d.remove(ctx, parts)
+	return d.remove(ctx, name)
 }
