@@ -804,6 +804,7 @@ type WhereaboutsResponse struct {
 	Destination   string                 `protobuf:"bytes,1,opt,name=destination,proto3" json:"destination,omitempty"`
 	Folder        string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
 	Consignment   *Consignment           `protobuf:"bytes,3,opt,name=consignment,proto3" json:"consignment,omitempty"`
+	Task          uint64                 `protobuf:"varint,4,opt,name=task,proto3" json:"task,omitempty"` // whose folder it is
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -857,6 +858,13 @@ func (x *WhereaboutsResponse) GetConsignment() *Consignment {
 		return x.Consignment
 	}
 	return nil
+}
+
+func (x *WhereaboutsResponse) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
 }
 
 // DeliveryOrder is what the leader asks of a store: to copy some objects into a folder at a destination.
@@ -1243,11 +1251,12 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\afolders\x18\x02 \x03(\tR\afolders\x12\x18\n" +
 	"\adurable\x18\x03 \x01(\bR\adurable\",\n" +
 	"\x12WhereaboutsRequest\x12\x16\n" +
-	"\x06object\x18\x01 \x01(\tR\x06object\"\x87\x01\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\"\x9b\x01\n" +
 	"\x13WhereaboutsResponse\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
-	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\"\x9d\x02\n" +
+	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\x9d\x02\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +

@@ -92,3 +92,12 @@ groups:
           action: >-
             `tess grid --check` names it and the cause. A region with no relay runs nothing; one with no cache,
             or a grid with no origin, makes jobs wait for data.
+      - alert: TessDeliveriesDelayed
+        expr: max(tess_deliveries_delayed) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: Some outputs are not reaching their destination.
+          action: >-
+            `tess status --all-users` gives the cause, such as a destination that is down or full, or an expired
+            credential. Nothing is lost, but outputs that were to leave the stores stay there.

@@ -228,10 +228,10 @@ func (d depot) storesUse() (bytes int64) {
 func TestStoresDropCopiesOnlyAtADurableDestination(t *testing.T) {
 	t.Parallel()
 	const size, write = 3 << 20, "echo job {job}; head -c 3145728 /dev/urandom >skim; : >empty; sha256sum <skim >sum"
-	g := startDepot(t, 0)
+	g := startDepot(t, 2)
 	g.says(1, "not marked disk as durable", "submit", "--deliver", "disk:x", "--drop-copies", "--", "true")
 	g.says(2, "needs --deliver", "submit", "--drop-copies", "--", "true")
-	g.Write(g.Work, "grid.yaml", []byte("regions: [{name: r0, sites: [r0-s0]}]\nsettings: {lease: 6s}\ndestinations:\n- {name: disk, url: "+g.disk+", durable: true}\n"))
+	g.Write(g.Work, "grid.yaml", []byte("regions: [{name: r0, sites: [r0-s0, r0-s1]}]\nsettings: {lease: 6s}\ndestinations:\n- {name: disk, url: "+g.disk+", durable: true, stores: [store-1, store-2]}\n"))
 	g.Run("admin", "apply", "grid.yaml")
 	kept := g.submit(write, "--deliver", "disk:kept", "--wait")
 	g.Run("export", kept, "disk:exported")
@@ -254,7 +254,10 @@ func TestStoresDropCopiesOnlyAtADurableDestination(t *testing.T) {
 	g.Run("export", task, "disk:again")
 	g.likeGet(task, "again")
 
-	g.Run("rm", task+".0")
+	g.Run("dataset", "add", "sums", "--from-task", task, "--glob", "sum")
+	g.submit("cat {input}", "--dataset", "sums", "--wait")
+
+	g.Run("rm", "--force", task+".0")
 	g.Write(g.disk, "sole/1/skim", make([]byte, size))
 	must(0, os.Remove(g.disk+"/sole/2/sum"))
 	g.says(1, "the outputs of 3 jobs have been removed or lost", "get", task, "out")

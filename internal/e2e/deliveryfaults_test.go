@@ -31,7 +31,7 @@ type moodyServer struct {
 	mood atomic.Value
 }
 
-func moods() []string { return []string{"down", "full", "forgetful", "garbling"} }
+func moods() []string { return []string{"down", "full", "forgetful", "garbling", "maintenance"} }
 
 type readFunc func([]byte) (int, error)
 
@@ -50,6 +50,8 @@ func (s *moodyServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return n, err
 	}))
 	switch mood := s.mood.Load(); {
+	case mood == "maintenance":
+		_, _ = io.WriteString(w, "<html>Back soon</html>")
 	case mood == "full" && r.Method == http.MethodPut:
 		w.WriteHeader(http.StatusInsufficientStorage)
 	case mood == "forgetful" && r.Method != http.MethodGet && rand.IntN(2) == 0: // it acts, and its answer is lost

@@ -33,6 +33,9 @@ func Mark(task uint64, ca []byte) string {
 	return fmt.Sprintf("task %d of grid %.6x", task, sha256.Sum256(ca))
 }
 
+// IsMark reports whether a text is some task's mark.
+func IsMark(text string) bool { return strings.HasPrefix(text, "task ") }
+
 // JobFolder is where a job's files go.
 func JobFolder(job uint32) string { return strconv.Itoa(int(job)) }
 

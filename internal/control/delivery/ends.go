@@ -35,9 +35,9 @@ func (f *flow) claim() error {
 		return err
 	}
 	order.Claim = true
-	tried, err := f.p.inTurn(to, nil, do)
+	tried, err := f.p.inTurn(f.ctx, to, nil, do)
 	if order.Claim = false; err == nil && f.GetDropCopies() && len(to.GetStores()) != 1 {
-		_, err = f.p.inTurn(to, tried[len(tried)-1:], do)
+		_, err = f.p.inTurn(f.ctx, to, tried[len(tried)-1:], do)
 	}
 	return err
 }
@@ -61,7 +61,7 @@ func (f *flow) finish(owner *api.Claims, retries int) error {
 		return err
 	}
 	order.ManifestOf, order.Retried = f.GetTask(), retries > 0
-	_, err = f.p.inTurn(order.GetDestination(), nil, func(store string) error {
+	_, err = f.p.inTurn(f.ctx, order.GetDestination(), nil, func(store string) error {
 		_, err := f.p.send(f.ctx, store, order, io.NewSectionReader(spool, 0, size))
 		return err
 	})

@@ -254,7 +254,9 @@ func (f *flow) rest(why error) {
 func (f *flow) takeAdvance() *queue.Advance {
 	a := f.advance
 	a.Task, a.Number, f.advance = f.GetTask(), f.GetNumber(), &queue.Advance{Retries: a.GetRetries()}
-	if !f.GetDropCopies() || !f.p.mayDrop(f.p.Front.Directory().Destination(f.GetDestination())) {
+	if to := f.p.Front.Directory().Destination(f.GetDestination()); f.GetDropCopies() && f.p.mayDrop(to) {
+		a.Region = to.GetRegion()
+	} else {
 		a.Jobs, a.ReadBack = append(a.Jobs, a.ReadBack...), nil
 	}
 	return a

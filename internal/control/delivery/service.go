@@ -13,6 +13,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
@@ -42,6 +44,7 @@ type Config struct {
 type Service struct {
 	Config
 	delays sync.Map // by target: why it does not get on
+	gates  sync.Map // by destination
 
 	mu    sync.Mutex
 	news  map[uint64]bool // tasks; nil unless it leads
@@ -56,7 +59,17 @@ type target struct {
 }
 
 // New returns a service.
-func New(cfg Config) *Service { return &Service{Config: cfg, heard: make(chan struct{}, 1)} }
+func New(cfg Config) *Service {
+	svc := &Service{Config: cfg, heard: make(chan struct{}, 1)}
+	delayed := prometheus.GaugeOpts{Name: "tess_deliveries_delayed", Help: "Deliveries that a destination, a store or a file in the way holds up."}
+	promauto.With(cfg.Front.Node.Metrics).NewGaugeFunc(delayed, func() (count float64) {
+		for range svc.delays.Range {
+			count++
+		}
+		return count
+	})
+	return svc
+}
 
 // Hear takes queue.News.Deliveries. It does not block.
 func (svc *Service) Hear(tasks []uint64) {

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
@@ -83,16 +86,37 @@ func carriers(to *api.Destination, holders, live []*api.Node, tried []string) []
 	return nil
 }
 
+// A gate is what the flows to one destination share for their marks and manifests.
+type gate struct {
+	turns *semaphore.Weighted
+	store atomic.Value // the last that succeeded, which is asked first
+}
+
 // inTurn has one store after another do something at a destination, until one succeeds. It returns all that it has tried.
-func (svc *Service) inTurn(to *api.Destination, tried []string, do func(store string) error) ([]string, error) {
+func (svc *Service) inTurn(ctx context.Context, to *api.Destination, tried []string, do func(store string) error) ([]string, error) {
+	const atOnce = 16
+	shared, _ := svc.gates.LoadOrStore(to.GetName(), &gate{turns: semaphore.NewWeighted(atOnce)})
+	g, free := shared.(*gate), len(tried) == 0
+	if err := g.turns.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer g.turns.Release(1)
 	var first error
 	for range mostTries {
 		stores := carriers(to, nil, svc.liveStores(), tried)
 		if len(stores) == 0 {
 			break
 		}
-		tried = append(tried, stores[0].GetName())
-		err := do(stores[0].GetName())
+		i := slices.IndexFunc(stores, func(n *api.Node) bool { return n.GetName() == g.store.Load() })
+		if i < 0 {
+			i = rand.IntN(len(stores))
+		}
+		store := stores[i].GetName()
+		tried = append(tried, store)
+		err := do(store)
+		if err == nil && free {
+			g.store.Store(store)
+		}
 		if err == nil || isLasting(err) {
 			return tried, err
 		}

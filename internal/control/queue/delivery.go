@@ -117,7 +117,8 @@ func Whereabouts(r pebble.Reader, object string) (*api.WhereaboutsResponse, erro
 	}
 	d := v.Info.GetDelivery()
 	return &api.WhereaboutsResponse{
-		Destination: d.GetDestination(), Folder: d.GetFolder(), Consignment: &api.Consignment{Stored: stored, Subfolder: results.JobFolder(number)},
+		Task: cmp.Or(v.Info.GetRetryOf(), task), Destination: d.GetDestination(), Folder: d.GetFolder(),
+		Consignment: &api.Consignment{Stored: stored, Subfolder: results.JobFolder(number)},
 	}, nil
 }
 
@@ -289,7 +290,7 @@ func (s delivering) advance(c *Delivered) {
 		chain := append([]uint64{d.GetTask()}, s.progressOf(d.GetTask()).GetRetries()...)
 		if d.GetDropCopies() {
 			for _, id := range chain {
-				s.dropCopies(id, a.GetReadBack())
+				s.dropCopies(id, a.GetReadBack(), a.GetRegion())
 			}
 		}
 		d.Bytes, d.Claimed = d.GetBytes()+a.GetBytes(), d.GetClaimed() || a.GetClaimed()
@@ -322,13 +323,13 @@ func (s delivering) mark(d *Delivery, jobs []uint32) {
 }
 
 // dropCopies tombstones the outputs of those jobs that committed in one task or retry.
-func (s delivering) dropCopies(task uint64, jobs []uint32) {
+func (s delivering) dropCopies(task uint64, jobs []uint32, region string) {
 	var freed int64
 	for _, job := range jobs {
 		h := &History{}
 		s.Get(jobsKey(task).U32(job), h)
 		if stored := h.output(); stored != nil && !h.GetDropped() {
-			h.Dropped, freed = true, freed+charged(stored)
+			h.Dropped, stored.Regions, freed = true, strings.Fields(region), freed+charged(stored)
 			s.Put(jobsKey(task).U32(job), h)
 			s.tombstone(stored.GetObject())
 		}

@@ -845,6 +845,7 @@ type Advance struct {
 	Retries       uint32                 `protobuf:"varint,8,opt,name=retries,proto3" json:"retries,omitempty"`
 	Stopped       string                 `protobuf:"bytes,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"` // of the destination, and so from now on of what has been read back
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -940,6 +941,13 @@ func (x *Advance) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *Advance) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
 }
 
 // Prolong puts off a task's expiry.
@@ -4723,7 +4731,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"?\n" +
 	"\tDelivered\x122\n" +
-	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xe0\x01\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xf8\x01\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -4733,7 +4741,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05close\x18\a \x01(\bR\x05close\x12\x18\n" +
 	"\aretries\x18\b \x01(\rR\aretries\x12\x18\n" +
 	"\astopped\x18\t \x01(\tR\astopped\x12\x14\n" +
-	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\"6\n" +
+	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06region\x18\n" +
+	" \x01(\tR\x06region\"6\n" +
 	"\aProlong\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +

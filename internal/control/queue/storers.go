@@ -17,7 +17,9 @@ func (q *Queue) StoredBytes() (total int64) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, who := range q.spenders {
-		total += who.account.GetStoredBytes()
+		if who.by == ByUser {
+			total += who.account.GetStoredBytes()
+		}
 	}
 	return total
 }

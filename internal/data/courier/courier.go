@@ -5,6 +5,7 @@ package courier
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
@@ -60,20 +62,42 @@ type Courier struct {
 	delivered prometheus.Counter
 
 	mu       sync.Mutex
-	opened   map[string]opened // by name
+	opened   map[string]*opened // by name
 	recalled map[string]*recalled
 }
 
 type opened struct {
 	*destination.Destination
-	cfg *api.Destination
+	cfg   *api.Destination
+	looks *semaphore.Weighted
+}
+
+// look does the first thing that an order or a reader does at a destination. A disk that hangs keeps a thread for each call,
+// whatever becomes of its context, so only so many are let in, and nobody waits long for one.
+func (d *opened) look(ctx context.Context, patience time.Duration, do func(context.Context) error) error {
+	limit := liveness.StuckAfter * patience
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("%s has not answered for %s", d.cfg.GetName(), limit))
+	defer cancel()
+	done := make(chan error, 1)
+	if d.looks.Acquire(ctx, 1) == nil {
+		go func() {
+			defer d.looks.Release(1)
+			done <- do(ctx)
+		}()
+	}
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // New returns the courier of a store, which reaches the others through peers.
 func New(n *node.Node, shelf Shelf, peers *liveness.Client) *Courier {
 	return &Courier{
 		node: n, shelf: shelf, peers: peers, leader: api.NewOutputsClient(n.Control, dial.MatchmakerURL),
-		opened: map[string]opened{}, recalled: map[string]*recalled{},
+		opened: map[string]*opened{}, recalled: map[string]*recalled{},
 		delivered: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{
 			Name: "tess_store_delivered_bytes_total", Help: "Bytes of outputs copied to destinations, or found there.",
 		}),
@@ -82,17 +106,18 @@ func New(n *node.Node, shelf Shelf, peers *liveness.Client) *Courier {
 
 func (c *Courier) patience() time.Duration { return liveness.Patience(c.node.Directory().Lease()) }
 
-func (c *Courier) destination(cfg *api.Destination) (*destination.Destination, error) {
+func (c *Courier) destination(cfg *api.Destination) (*opened, error) {
+	const looksAtOnce = 128
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if known := c.opened[cfg.GetName()]; proto.Equal(known.cfg, cfg) {
-		return known.Destination, nil
+	if known := c.opened[cfg.GetName()]; known == nil || !proto.Equal(known.cfg, cfg) {
+		d, err := destination.Open(cfg, c.node.Dialer.DialContext)
+		if err != nil {
+			return nil, err
+		}
+		c.opened[cfg.GetName()] = &opened{d, cfg, semaphore.NewWeighted(looksAtOnce)}
 	}
-	d, err := destination.Open(cfg, c.node.Dialer.DialContext)
-	if err == nil {
-		c.opened[cfg.GetName()] = opened{d, cfg}
-	}
-	return d, err
+	return c.opened[cfg.GetName()], nil
 }
 
 // Deliver answers a request to api.DeliverPath.
@@ -102,6 +127,9 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 		return nil, err
 	}
 	consigned, err := t.run(r.Context(), body)
+	if t.markSeen && (hitch(err).GetLasting() || slices.ContainsFunc(consigned, func(c *api.Consigned) bool { return c.GetHitch().GetLasting() })) {
+		err = cmp.Or(t.checkMark(r.Context()), err) // a maintenance page differs from every file
+	}
 	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err)})
 }
 
@@ -115,9 +143,10 @@ func hitch(err error) *api.Hitch {
 // A trip is the carrying out of one order.
 type trip struct {
 	*Courier
-	order  *api.DeliveryOrder
-	folder *destination.Folder // nil if objects are only described
-	moved  func()
+	order    *api.DeliveryOrder
+	folder   *destination.Folder // nil if objects are only described
+	moved    func()
+	markSeen bool
 }
 
 func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error) {
@@ -130,10 +159,10 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 			return nil, err
 		}
 		t.folder = d.In(t.order.GetFolder(), t.moved)
-		if err := t.checkMark(ctx); err != nil {
+		if err := d.look(ctx, t.patience(), t.checkMark); err != nil {
 			return nil, err
 		}
-		if t.order.GetManifestOf() != 0 {
+		if t.markSeen = true; t.order.GetManifestOf() != 0 {
 			return nil, t.putManifest(ctx, rest)
 		}
 	}
@@ -165,12 +194,25 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 		err = t.folder.Flush(mark.Name)
 	}
 	switch {
-	case errors.Is(err, destination.ErrTaken):
+	case errors.Is(err, destination.ErrTaken) && t.isAnothers(ctx):
 		return fmt.Errorf("the folder is not this task's: %w", err)
+	case errors.Is(err, destination.ErrTaken):
+		return fmt.Errorf("something else is given for the folder's %s, such as a login page", mark.Name)
 	case errors.Is(err, fs.ErrNotExist) && !t.order.GetClaim():
 		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed or its disk were not mounted", mark.Name)
 	}
 	return err
+}
+
+// isAnothers reports whether the folder has some task's mark, or is no folder.
+func (t *trip) isAnothers(ctx context.Context) bool {
+	r, _, err := t.folder.Read(ctx, results.MarkName, 0)
+	if err != nil {
+		return errors.Is(err, destination.ErrTaken)
+	}
+	defer r.Close()
+	text, err := io.ReadAll(io.LimitReader(r, 1<<10))
+	return err == nil && results.IsMark(string(text)) && string(text) != t.order.GetOwner()
 }
 
 // listName is where the head of a parcel is kept, if the destination may come to have its only copy.

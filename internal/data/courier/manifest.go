@@ -57,7 +57,7 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 
 // checkOlder refuses unless the manifest in the folder is the task's own, from before it had so many committed jobs.
 func (t *trip) checkOlder(ctx context.Context, jobs int) error {
-	text, err := t.folder.Read(ctx, results.ManifestName, 0)
+	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/zeebo/blake3"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/destination"
@@ -24,8 +25,8 @@ import (
 var (
 	// ErrNowhere says that no destination holds the object for the grid.
 	ErrNowhere = errors.New("it is at no destination")
-	// ErrMissing says that this store will not get the object from its destination.
-	ErrMissing = errors.New("cannot be read back")
+	// ErrMissing says that the destination no longer has the object as it was.
+	ErrMissing = errors.New("has been changed or removed at the destination that had its only copy")
 )
 
 // recalled is where an object was found a moment ago.
@@ -33,6 +34,7 @@ type recalled struct {
 	manifest  *parcel.Manifest
 	folder    *destination.Folder
 	subfolder string
+	mark      parcel.File
 	// A reader is told nothing of a failure in the middle of an answer, so it is told when it asks again.
 	missing atomic.Pointer[error]
 }
@@ -79,40 +81,48 @@ func (c *Courier) find(ctx context.Context, key string) (*recalled, error) {
 	if cfg == nil {
 		return nil, fmt.Errorf("its only copy is at the destination %s, which grid.yaml no longer has", where.GetDestination())
 	} else if !cfg.ReachedBy(c.node.Name) {
-		return nil, fmt.Errorf("it %w from %s by this store", ErrMissing, cfg.GetName())
+		return nil, fmt.Errorf("its only copy is at %s, which this store may not use", cfg.GetName())
 	}
 	d, err := c.destination(cfg)
 	if err != nil {
 		return nil, err
 	}
 	at := &recalled{folder: d.In(where.GetFolder(), func() {}), subfolder: where.GetConsignment().GetSubfolder()}
-	head, err := at.read(ctx, listName(at.subfolder), 0)
-	if err == nil {
+	at.mark = destination.Small(results.MarkName, []byte(results.Mark(where.GetTask(), c.node.Authority().Certificate))).File
+	err = d.look(ctx, c.patience(), func(ctx context.Context) error {
+		head, err := at.read(ctx, listName(at.subfolder), 0, -1)
+		if err != nil {
+			return err
+		}
 		defer head.Close()
-		at.manifest, err = parcel.ReadManifest(head, parcel.HashFrom(where.GetConsignment().GetStored().GetManifestHash()))
-	}
+		if at.manifest, err = parcel.ReadManifest(head, parcel.HashFrom(where.GetConsignment().GetStored().GetManifestHash())); errors.Is(err, parcel.ErrCorrupt) {
+			return at.lose(ctx, listName(at.subfolder))
+		}
+		return err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("its only copy is at %s:/%s: %w", cfg.GetName(), where.GetFolder(), err)
 	}
 	return at, nil
 }
 
-// read takes a file for missing only if the folder's mark is seen. A disk that is not mounted lacks both.
-func (at *recalled) read(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
-	r, err := at.folder.Read(ctx, name, offset)
-	if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, destination.ErrTaken) {
-		return r, err
+// read opens a file that must have some size, unless that is below 0.
+func (at *recalled) read(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	r, rest, err := at.folder.Read(ctx, name, offset)
+	if err == nil && size >= 0 && offset+rest != size {
+		return nil, errors.Join(at.lose(ctx, name), r.Close())
+	} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, destination.ErrTaken) {
+		return nil, at.lose(ctx, name)
 	}
-	mark, markErr := at.folder.Read(ctx, results.MarkName, 0)
-	if markErr != nil {
-		return nil, errors.New(err.Error())
-	}
-	defer mark.Close()
-	return nil, at.lose(name)
+	return r, err
 }
 
-func (at *recalled) lose(name string) error {
-	err := fmt.Errorf("%s %w: it has been changed or removed at its destination", name, ErrMissing)
+// lose takes a file for lost only if the folder's mark is seen. A disk that is not mounted lacks both, and a login page stands for both.
+func (at *recalled) lose(ctx context.Context, name string) error {
+	if err := at.folder.Check(ctx, at.mark); err != nil {
+		return fmt.Errorf("neither %s nor the folder's mark can be read: %s", name, err.Error())
+	}
+	err := fmt.Errorf("%s %w", name, ErrMissing)
 	at.missing.Store(&err)
 	return err
 }
@@ -124,7 +134,8 @@ type reader struct {
 
 	mu        sync.Mutex
 	body      io.ReadCloser
-	next, end int64 // of body, in the parcel
+	next, end int64          // of body, in the parcel
+	hasher    *blake3.Hasher // if body began at the start of its file
 }
 
 func (r *reader) ReadAt(p []byte, offset int64) (n int, err error) {
@@ -139,16 +150,26 @@ func (r *reader) ReadAt(p []byte, offset int64) (n int, err error) {
 		name := path.Join(r.subfolder, f.Name)
 		if r.body == nil || r.next != at || at == r.end {
 			r.drop()
-			if r.body, err = r.read(r.ctx, name, at-f.Offset); err != nil {
+			if r.body, err = r.read(r.ctx, name, at-f.Offset, f.Size); err != nil {
 				return n, err
 			}
-			r.next, r.end = at, f.Offset+f.Size
+			if r.next, r.end, r.hasher = at, f.Offset+f.Size, nil; at == f.Offset {
+				r.hasher = blake3.New()
+			}
 		}
-		got, err := io.ReadFull(r.body, p[n:n+int(min(int64(len(p)-n), r.end-at))])
-		if n, r.next = n+got, at+int64(got); err != nil {
+		piece := p[n : n+int(min(int64(len(p)-n), r.end-at))]
+		if _, err := io.ReadFull(r.body, piece); err != nil {
 			r.drop()
 			return n, fmt.Errorf("read %s from its destination: %s", name, err.Error())
 		}
+		if r.next = at + int64(len(piece)); r.hasher != nil {
+			_, _ = r.hasher.Write(piece) // cannot fail
+			// One bad reading may be the link's fault, and is left for the caller to find.
+			if f.Name = name; r.next == r.end && parcel.Hash(r.hasher.Sum(nil)) != f.Hash && errors.Is(r.folder.Check(r.ctx, f), destination.ErrTaken) {
+				return n, r.lose(r.ctx, name)
+			}
+		}
+		n += len(piece)
 	}
 	return n, nil
 }

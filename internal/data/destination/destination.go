@@ -109,14 +109,13 @@ func (f *Folder) locate(name string) (string, error) {
 	return name, nil
 }
 
-// Read returns a file's bytes from an offset on, unverified. One that is not there is fs.ErrNotExist.
-func (f *Folder) Read(ctx context.Context, name string, offset int64) (io.ReadCloser, error) {
+// Read returns a file's bytes from an offset on, unverified, and how many those are. One that is not there is fs.ErrNotExist.
+func (f *Folder) Read(ctx context.Context, name string, offset int64) (io.ReadCloser, int64, error) {
 	name, err := f.locate(name)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	r, _, err := f.backend.read(ctx, name, offset, false)
-	return r, err
+	return f.backend.read(ctx, name, offset, false)
 }
 
 // Check reads a file back. One that differs is ErrTaken, and one that is not there fs.ErrNotExist.

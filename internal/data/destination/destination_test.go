@@ -53,7 +53,7 @@ func noise(seed byte, size int) []byte {
 func holds(t *testing.T, f *Folder, name string, content []byte) {
 	t.Helper()
 	for _, offset := range []int{0, len(content) / 2} {
-		r, err := f.Read(t.Context(), name, int64(offset))
+		r, _, err := f.Read(t.Context(), name, int64(offset))
 		check(t, err)
 		got, err := io.ReadAll(r)
 		if check(t, errors.Join(err, r.Close())); !bytes.Equal(got, content[offset:]) {

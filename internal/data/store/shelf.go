@@ -28,7 +28,7 @@ func (h shelf) Open(ctx context.Context, id packs.ID) (courier.Object, error) {
 	if errors.Is(err, courier.ErrNowhere) {
 		err = packs.ErrDeleted
 	} else if errors.Is(err, courier.ErrMissing) {
-		err = fmt.Errorf("%w: %w", packs.ErrNotFound, err)
+		err = fmt.Errorf("%w: %w", packs.ErrDeleted, err)
 	}
 	return object, err
 }
@@ -43,8 +43,8 @@ func (h shelf) sendRecalled(ctx context.Context, file *api.File, req content.Req
 	defer func() {
 		if errors.Is(err, courier.ErrNowhere) {
 			err = packs.ErrNotFound
-		} else if errors.Is(err, courier.ErrMissing) || errors.Is(err, content.ErrCorrupt) {
-			err = fmt.Errorf("%s of %s has been changed or removed at the destination that has its only copy: %w", file.GetPath(), file.GetObject(), content.ErrUnavailable)
+		} else if errors.Is(err, courier.ErrMissing) {
+			err = fmt.Errorf("%w: %w", err, content.ErrUnavailable)
 		}
 	}()
 	manifest, object, err := h.s.courier.Recall(ctx, file.GetObject())
