@@ -161,13 +161,15 @@ func TestSomeFilesAreStagedWholeThoughColumnsAreKnown(t *testing.T) {
 }
 
 func TestJobsThatCannotWaitToLearnTheirColumnsStreamBehindTheFasterLink(t *testing.T) {
-	g := newRig(t, Config{Links: map[string]float64{"a": gib / 10000, "b": gib / 100}})
+	g := newRig(t, Config{Links: map[string]float64{"a": gib / 10000, "b": gib / 100, "c": gib / 100}})
 	g.hold("a")
 	g.hold("b")
-	g.join(Machine{Resources: Resources{Cores: 1000}, Region: "a"})
-	fast := g.join(Machine{Resources: Resources{Cores: 3}, Region: "b"})
+	g.hold("c")
+	slow := g.join(Machine{Resources: Resources{Cores: 1000}, Region: "a"})
+	g.join(Machine{Resources: Resources{Cores: 3}, Region: "c"})
+	g.join(Machine{Resources: Resources{Cores: 3}, Region: "b"})
 	g.submit(Task{User: "u", Streams: true}, reading(1), reading(2), reading(3))
-	if bound := g.pass(3); len(bound) != 3 || slices.ContainsFunc(bound, func(b Binding) bool { return b.Pilot != fast }) {
-		t.Errorf("bound %v, and pilot %d is behind the faster link", bound, fast)
+	if bound := g.pass(3); len(bound) != 3 || slices.ContainsFunc(bound, func(b Binding) bool { return b.Pilot == slow }) {
+		t.Errorf("bound %v, and pilot %d is behind the slow link", bound, slow)
 	}
 }

@@ -78,7 +78,7 @@ func (p *Stager) considerStreaming(j *state.Job) {
 		case !overflows && (staged && r.Tight() && !j.Express || !p.roomFor(r, loadOf(j, ratio), p.untouchable(r, j.Express))):
 			continue
 		}
-		// The plan's gain is highest where bytes are dearest, so by itself it would pile jobs up behind the slowest link.
+		// The plan's gain is highest where slots lack work, so by itself it would pile jobs up behind the slowest link.
 		value := r.Rate() / (max(r.MissLoad, 0) + rate)
 		if !pressed {
 			value = min(value, 1) * (float64(p.Plan.Gains(j.Group)[i]) + 1e-9) * p.worth(j) / lack
