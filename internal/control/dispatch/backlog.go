@@ -22,6 +22,7 @@ type backlog struct {
 	skipped  map[uint64]map[uint64]bool    // by task: files that no origin has, and that its jobs go on without
 	columns  map[uint64]*api.Selection     // by task: what its jobs are staged for, unless that is whole files
 	bound    map[uint64]int                // by task that streams: how many bindings have been sent
+	chained  map[uint64]bool               // by task, once it is known: its inputs are other tasks' outputs
 	holding  map[uint64]bool               // tasks whose hold is on its way to the log
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
@@ -91,6 +92,7 @@ func (b *backlog) close(task uint64) {
 	delete(b.tasks, task)
 	delete(b.skipped, task)
 	delete(b.columns, task)
+	delete(b.chained, task)
 	delete(b.bound, task)
 	delete(b.holding, task)
 	b.sites.dismiss(task)
@@ -139,7 +141,7 @@ func (b *backlog) waitingUnits(j *queue.Job, first, end uint32) (units []schedul
 		pieces = without(pieces, a)
 	}
 	for _, p := range pieces {
-		units = append(units, b.waitingUnit(id.Task, p))
+		units = append(units, b.withStores(b.waitingUnit(id.Task, p)))
 	}
 	return units
 }

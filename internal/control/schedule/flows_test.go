@@ -126,3 +126,50 @@ func TestRegionsBehindOneLinkKeepToItsCapTogether(t *testing.T) {
 		t.Errorf("100 s of the link took %.0f s", u.ended[task])
 	}
 }
+
+func TestFullCachesOrSitesGiveSlotsToJobsThatReadLittle(t *testing.T) {
+	const rate = 4.0 * gib / 1000 // enough for four readers
+	for name, c := range map[string]struct {
+		cache, site float64
+		readers     [2]int
+	}{"no limit": {0, 0, [2]int{16, 16}}, "cache": {rate, 0, [2]int{4, 6}}, "site": {0, rate, [2]int{4, 6}}} {
+		g := newRig(t, Config{SiteLinks: map[string]float64{"s": c.site}})
+		g.hold("a", 1)
+		g.SetServing("a", c.cache)
+		g.join(Machine{Resources: Resources{Cores: 16}, Region: "a", Site: "s"})
+		g.submit(Task{User: "other"}, Job{Needs: Needs{Resources: Resources{Cores: 16}}, Estimate: 1000, Saves: true})
+		g.pass(1)
+		readers := g.submit(Task{User: "u"}, many(100, reading(1))...)
+		g.submit(Task{User: "u"}, many(300, reading())...)
+		for task := range g.tasks { // so that none sends scouts ahead
+			g.RecallRuns(task, 1, 1000)
+		}
+		g.pass(3)
+		g.End(g.running[0].ID, nil)
+		if n := len(slices.DeleteFunc(g.match(), func(b Binding) bool { return b.ID.Task != readers })); n < c.readers[0] || n > c.readers[1] {
+			t.Errorf("%s: %d readers started, want %v", name, n, c.readers)
+		}
+		g.audit()
+	}
+}
+
+func TestAJobRunsWhereItsInputsAreStoredUnlessThatRegionHasNoCache(t *testing.T) {
+	for _, cached := range []bool{true, false} {
+		g := newRig(t, Config{Links: links()})
+		g.hold("a")
+		far, near := g.join(Machine{Resources: Resources{Cores: 4}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 4}, Region: "b"})
+		j := reading(1)
+		j.Inputs[0].Stored = "b"
+		task := g.submit(Task{User: "u"}, j)
+		if cached {
+			g.hold("b")
+			g.expect([2]uint64{task, near})
+			if g.pass(5); len(g.ordered("a"))+len(g.ordered("b")) > 0 {
+				t.Error("a link was given an order")
+			}
+		} else if g.carry("a", 1); len(g.pass(2)) != 1 || g.running[0].Pilot != far {
+			t.Errorf("with no cache beside the stores, %v run", g.running)
+		}
+		g.audit()
+	}
+}

@@ -7,13 +7,13 @@ import (
 // mix returns a job for p in place of first, if one suits its pipes better. Jobs that read or write much then run
 // beside those that compute much, all night, so that neither pipes nor cores stand idle. Only the work of those who have most is reordered.
 func (m *Matcher) mix(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
-	if !m.Planned() || t != state.AnchoredTier && t != state.MobileTier {
-		return first
-	}
-	if m.Favoured(first.Task.Owner) {
+	if !m.Planned() || t == state.UrgentTier || t > state.MobileTier || m.Pressure(first) > m.Weights.Critical {
 		return first
 	}
 	spare, fill := m.Mix(p)
+	if t == state.CriticalTier || m.Favoured(first.Task.Owner) {
+		fill = spare
+	}
 	held := q.Free.Band
 	for i, band := range []state.Band{fill, spare} {
 		if first.Need.Band.Within(band) || i > 0 && band == fill {

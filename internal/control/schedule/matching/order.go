@@ -18,7 +18,7 @@ func (m *Matcher) Place(j *state.Job) {
 func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
 	t, rank := state.Unposted, 0.0
 	switch {
-	case j.Homing && r != j.Resume, j.Spots[r.Index].Choked:
+	case j.Homing && r != j.Resume, j.Spots[r.Index].Choked, !m.Feedable(j, r):
 	case m.Planned():
 		t, rank = m.post(j, r)
 	default:

@@ -98,6 +98,7 @@ type Input struct {
 	File       uint64
 	Size       int64
 	First, End uint32 // the steps that read it
+	Stored     string // the region whose stores have it, if it is an output that stayed in one
 }
 
 // Source is the queue, as the Scheduler reads it.

@@ -105,8 +105,8 @@ func (p *Stager) Admits(j *state.Job, r *state.Region) bool {
 
 // setAside takes room for what a job which starts in r will fetch of f as it runs.
 func (p *Stager) setAside(f *state.File, r *state.Region, l load) {
-	held := f.In(r)
-	if len(r.Caches) == 0 || !f.Lacks(r, nil) || held.Meets(l.want) {
+	held := f.Cached(r)
+	if len(r.Caches) == 0 || f.Size == 0 || f.Transfer(r) != nil || held.Meets(l.want) {
 		return
 	}
 	st, missing := f.Stake(r), held.Lack(f, nil)

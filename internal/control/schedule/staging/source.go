@@ -13,7 +13,9 @@ func (p *Stager) newSource(name string, r *state.Region) *state.Source {
 }
 
 func (p *Stager) originOf(f *state.File) *state.Source {
-	if f.Origin != nil {
+	if f.Stored != nil {
+		return p.wayOut(f.Stored)
+	} else if f.Origin != nil {
 		return f.Origin
 	}
 	name := p.Queue.Origin(f.ID)

@@ -23,6 +23,7 @@ type File struct {
 	Size    int64 // 0 until a job has named it
 	Held    []Holding
 	Readers []Reader
+	Stored  *Region // whose stores have it. It counts as held there, since caches read those with no link.
 
 	Stakes                    []Stake
 	Origin                    *Source
@@ -73,7 +74,22 @@ func (s *Grid) Forget(f *File) {
 }
 
 // In returns the blocks of f that r holds.
-func (f *File) In(r *Region) (held Blocks) {
+func (f *File) In(r *Region) Blocks {
+	if f.Stored == r {
+		return Blocks{Parts: spec.Whole}
+	}
+	return f.Cached(r)
+}
+
+// NoteStored takes word that a region's stores have f, if one is named. It comes too late once jobs or orders count on what that lacks.
+func (s *Grid) NoteStored(f *File, region string) {
+	if region != "" && len(f.Readers)+len(f.Stakes) == 0 {
+		f.Stored = s.Region(region)
+	}
+}
+
+// Cached returns the blocks of f that r's caches hold.
+func (f *File) Cached(r *Region) (held Blocks) {
 	for i := range f.Held {
 		if h := &f.Held[i]; h.Cache.Region == r {
 			held = held.union(h.Blocks)
@@ -106,9 +122,12 @@ func (f *File) Bytes(parts uint64) int64 {
 
 // EachRegion calls fn once for each region that holds some of f.
 func (f *File) EachRegion(fn func(r *Region, held Blocks)) {
+	if f.Stored != nil {
+		fn(f.Stored, f.In(f.Stored))
+	}
 	for i, h := range f.Held {
 		r := h.Cache.Region
-		if !slices.ContainsFunc(f.Held[:i], func(o Holding) bool { return o.Cache.Region == r }) {
+		if r != f.Stored && !slices.ContainsFunc(f.Held[:i], func(o Holding) bool { return o.Cache.Region == r }) {
 			fn(r, f.In(r))
 		}
 	}

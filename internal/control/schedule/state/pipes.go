@@ -249,8 +249,8 @@ func (s *Grid) Mix(p *Pilot) (spare, fill Band) {
 	r := p.Shape.Region
 	planned := &s.Plan.Regions[r.Index].Pipes
 	for _, in := range []pipe{r.servingPipe(), p.site.pipe()} {
-		if in.rate > 0 && in.rates[in.flow] > in.rate {
-			spare = spare.AtMost(in.flow, in.share(0.5))
+		if in.rate > 0 && in.rates[in.flow] > 1.25*in.rate {
+			spare = spare.AtMost(in.flow, in.share(1))
 		}
 	}
 	if in := r.servingPipe(); spare == (Band{}) && planned[balance.Serving].Load > 0.5 && in.rates[in.flow] < min(0.8, planned[balance.Serving].Load)*in.rate {

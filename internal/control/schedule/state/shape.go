@@ -206,7 +206,12 @@ func (s *Grid) Fits(j *Job, r *Region) bool {
 }
 
 func (s *Grid) hasPilotFor(j *Job, r *Region) bool {
-	return s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
+	return s.Feedable(j, r) && s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
+}
+
+// Feedable reports whether j's inputs could reach a pilot of r, as far as the planner is concerned. They all pass through a cache.
+func (s *Grid) Feedable(j *Job, r *Region) bool {
+	return len(r.Caches) > 0 || j.Bytes == 0 || !s.Planned()
 }
 
 // supplyLeases is the least that a job waits for a factory's steady pilots, which may never start. A longer job waits its own length.
@@ -219,7 +224,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 		switch {
 		case sh.Site != nil, r != nil && in != r, !sh.HasRoom(j), !sh.HasTime(j, s.Now):
 			return false
-		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
+		case !s.Feedable(j, in):
 			return false
 		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
