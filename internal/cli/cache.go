@@ -32,6 +32,7 @@ func newCacheCommand() *cobra.Command {
 			}
 			return c.Serve(ctx, checkpoints.Run)
 		})
+	cmd.Flags().Var((*diskList)(&cfg.Flash), "flash", "a folder on a faster disk, `DIR[=SIZE]`, for copies of the files that are about to be read; may be repeated")
 	cmd.Flag("size").Usage += "; checkpoints may take a quarter of one"
 	cmd.Flags().StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent to another region")
 	return cmd
@@ -49,7 +50,6 @@ func newCachingCommand(role api.Role, short string, cfg *cache.Config, run func(
 	cmd := newRoleCommand(role, short, o, run)
 	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, or each disk that names no size; at least 4MiB")
 	cmd.Flags().Var((*diskList)(&cfg.Disks), "disk", "a folder on a disk of its own, `DIR[=SIZE]`, to hold blocks in place of --dir; repeat it for each disk")
-	cmd.Flags().Var((*diskList)(&cfg.Flash), "flash", "a folder on a faster disk, `DIR[=SIZE]`, for copies of the files that are about to be read; may be repeated")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if o.Capacity < blockstore.MinCapacity {
 			return usagef("--size must be at least 4MiB")
