@@ -22,7 +22,7 @@ const (
 	sawRaceTold  = "race explained"
 )
 
-func TestPromisesHoldForRacesWhileNodesFail(t *testing.T) {
+func checkRaces(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	var stories []func(*physicist)
 	for i := range 4 {
 		stories = append(stories, func(u *physicist) { u.straggles(1+i%2*2, i > 1) })
@@ -30,7 +30,20 @@ func TestPromisesHoldForRacesWhileNodesFail(t *testing.T) {
 	shape := trialShape()
 	shape.Slots = 12
 	sights := []string{sawRacerWin, sawStepsWin, sawRacerLose, sawRaceTold}
-	trial{grid: gridtest.Start(t, shape), stories: stories, sights: sights}.run(t, func(n *nemesis, goOn func() bool) {
+	trial{grid: gridtest.Start(t, shape), stories: stories, sights: sights}.run(t, harm)
+}
+
+func TestStragglersAreRaced(t *testing.T) {
+	checkRaces(t, func(_ *nemesis, goOn func() bool) {
+		for goOn() {
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
+func TestPromisesHoldForRacesWhileNodesFail(t *testing.T) {
+	onlyInTheLongCheck(t)
+	checkRaces(t, func(n *nemesis, goOn func() bool) {
 		for ; goOn(); time.Sleep(n.while(4)) { // a straggler must outlast six leases to be raced
 			if n.rand.IntN(3) == 0 {
 				n.strikePieces()

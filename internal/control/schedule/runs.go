@@ -141,7 +141,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 		return
 	}
 	j := v.Job
-	s.state.Hear(v, u.Computed, u.Next)
+	s.state.Hear(v, u)
 	j.Task.LongestRun = max(j.Task.LongestRun, j.Done+u.Computed)
 	if v.Observed || !j.Task.Streams {
 		return

@@ -41,8 +41,8 @@ func plausible(seconds float64) float64 {
 	return shortest
 }
 
-// basis is what a job's run time is taken to be proportional to, within its task.
-func (j Job) basis() float64 {
+// Basis is what a job's run time is taken to be proportional to, within its task.
+func (j Job) Basis() float64 {
 	if j.Estimate > 0 {
 		return plausible(j.Estimate)
 	}
@@ -68,7 +68,7 @@ func (m *Model) Learn(t *Task, j Job, seconds float64) {
 		m.laterMiss.add(miss * miss / (1 + 1/n))
 		t.misses += miss * miss / (1 + 1/n)
 	}
-	t.ran, t.foretold = t.ran+seconds, t.foretold+j.basis()
+	t.ran, t.foretold = t.ran+seconds, t.foretold+j.Basis()
 	t.Finished++
 	if t.Finished <= samples {
 		m.regression(j).learn(j.features(), math.Log(seconds))
@@ -91,9 +91,9 @@ func (m *Model) Length(t *Task, j Job) float64 {
 	switch r := m.regression(j); {
 	case t.Finished > 0:
 		if t.foretold == 0 { // they were recalled, and are taken to have been like this one
-			t.foretold = float64(t.Finished) * j.basis()
+			t.foretold = float64(t.Finished) * j.Basis()
 		}
-		length = j.basis() * t.ran / t.foretold
+		length = j.Basis() * t.ran / t.foretold
 	case r.started:
 		length = math.Exp(min(max(r.predict(j.features()), -10), 17))
 	case j.Estimate > 0:

@@ -45,10 +45,7 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	switch {
 	case p.Left < s.Weights.Straggler*s.Remaining():
 	case moves:
-		if j.Preempted > 0 { // it may simply be long
-			p.Left -= p.Overdue
-		}
-		p.Left, p.Waits = p.Left-p.Waits, 0
+		p.Left, p.Waits = p.Left-p.Waits-p.Overdue, 0
 		if s.Slow(v.Pilot) && s.pays(p, p.Work) && s.HasBetter(j, v.Pilot.Shape.Region) && j.Streamed == nil || s.hostFor(v, j, p, p.Work, true) != nil {
 			return Move
 		}

@@ -25,6 +25,7 @@ type Task struct {
 	Begun     int  // attempts
 	// LongestRun is the most that one of its jobs has been seen to compute so far.
 	LongestRun float64
+	Peers
 }
 
 // SmallTask is the most jobs that a small task has.

@@ -2,8 +2,10 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"example.org/tess/internal/control/schedule/forecast"
+	"example.org/tess/internal/control/schedule/spec"
 )
 
 // Nobody says how fast a machine is. It is learned from how long its jobs take beside the others of their tasks.
@@ -75,18 +77,74 @@ func (s *Speeds) Speed(p *Pilot) float64 {
 	return math.Exp(p.Pace.own.about(p.Pace.site.about(all)) - all)
 }
 
+// samples are the last few of some measure of a task's jobs. Unlike a mean, their middle is not moved by the stragglers themselves.
+type samples []float32
+
+// peers is how many make a comparison.
+const peers = 4
+
+func (s *samples) add(x float64) {
+	const kept = 16
+	*s = append((*s)[max(len(*s)-kept+1, 0):], float32(x))
+}
+
+// middle returns their median, and the deviation of their logarithms as the lower half has it.
+func (s samples) middle() (median, deviation float64) {
+	sorted := slices.Sorted(slices.Values(s))
+	median = float64(sorted[len(s)/2])
+	return median, math.Log(median/float64(sorted[len(s)/4])) / 0.67
+}
+
+// Peers is what a task's jobs would have taken on an average machine, for the whole job and for each unit of what its length goes by.
+type Peers struct {
+	finished samples
+	implied  samples // by how far they had got early on
+}
+
+// unit is what j's samples are for.
+func (j *Job) unit() float64 { return j.Features.Basis() * float64(j.Share) }
+
 // LearnSpeed takes how long a finished run computed. Call it before the forecast learns from the same.
 func (s *Grid) LearnSpeed(v *Run, computed float64) {
-	j, p := v.Job, v.Pilot
-	times := &j.Task.RunTimes
-	expected := s.Forecast.Length(times, j.Features) * float64(j.Share)
-	if times.Finished < 2 || j.Done > 0 || expected < s.Config.Lease || p.Pace.site == nil { // a short run is mostly its start
+	j := v.Job
+	if j.Done > 0 || j.unit() == 0 {
 		return
 	}
-	x, weight := min(max(math.Log(expected/computed), -2), 1), 1/(s.Forecast.Variance(times)+0.01)
-	s.Speeds.all.add(x, weight, 4096)
-	p.Pace.site.add(x, weight, 512)
-	p.Pace.own.add(x, weight, 32)
+	times := &j.Task.RunTimes
+	if expected := s.Forecast.Length(times, j.Features) * float64(j.Share); times.Finished > 1 && expected > s.Config.Lease { // a short run is mostly its start
+		s.Speeds.learn(v.Pilot, expected/computed, s.Forecast.Variance(times))
+	}
+	j.Task.finished.add(computed * s.Speeds.Speed(v.Pilot) / j.unit())
+}
+
+func (s *Speeds) learn(p *Pilot, speed, variance float64) {
+	if p.Pace.site != nil {
+		x, weight := min(max(math.Log(speed), -2), 1), 1/(variance+0.01)
+		s.all.add(x, weight, 4096)
+		p.Pace.site.add(x, weight, 512)
+		p.Pace.own.add(x, weight, 32)
+	}
+}
+
+// learnEarly compares a long run's progress with that of its peers, once. A machine that has only long jobs would show nothing
+// for hours otherwise. Progress shows in finished steps, or in what a job streams.
+func (s *Grid) learnEarly(v *Run, u spec.Usage) {
+	j, t := v.Job, v.Job.Task
+	if v.implied == 0 && j.Done == 0 && j.unit() > 0 && u.Computed > max(s.Length, 10*s.Config.Lease) {
+		if j.All > 1 && v.Step < j.End {
+			v.implied = u.Computed / (j.Part(j.Next, v.Step) + j.Part(v.Step, v.Step+1)/2) / j.unit()
+		} else if j.All <= 1 && t.Streams && u.Read > 0 {
+			v.implied = u.Computed * float64(j.Bytes) / float64(u.Read) / j.unit()
+		}
+		if v.implied > 0 {
+			t.implied.add(v.implied * s.Speeds.Speed(v.Pilot))
+		}
+	}
+	if v.implied > 0 && len(t.implied) >= 2*peers {
+		median, deviation := t.implied.middle()
+		s.Speeds.learn(v.Pilot, median/v.implied, max(deviation*deviation, 0.05))
+		v.implied = -1
+	}
 }
 
 // Progress is what a run's pilot has said of it.
@@ -95,16 +153,18 @@ type Progress struct {
 	Stalling float64 // the part of its recent time for which it has not
 	heard    float64 // its age at the last word
 	stepAt   float64 // how long it had computed when it was first seen in its present step
+	implied  float64 // its sample for Peers; negative once that has been learned from
 }
 
-// Hear takes word of how long v has computed, and which step it is in.
-func (s *Grid) Hear(v *Run, computed float64, step uint32) {
+// Hear takes word of what v has done so far.
+func (s *Grid) Hear(v *Run, u spec.Usage) {
 	age := s.Now - v.Started
-	if step > v.Step {
-		v.Step, v.stepAt = step, min(computed, age)
+	if u.Next > v.Step {
+		v.Step, v.stepAt = u.Next, min(u.Computed, age)
 	}
+	s.learnEarly(v, u)
 	if dt := age - v.heard; dt > 0 {
-		stalled := max(age-computed, 0)
+		stalled := max(age-u.Computed, 0)
 		v.Stalling += (min(max((stalled-v.Stalled)/dt, 0), 1) - v.Stalling) * min(4*dt/age, 1)
 		v.Stalled, v.heard = stalled, age
 	}
@@ -122,22 +182,30 @@ type Prospect struct {
 // Prospect works out v's. A wait or an overrun is expected to last as long again.
 func (s *Grid) Prospect(v *Run) Prospect {
 	j, speed, computed := v.Job, s.Speeds.Speed(v.Pilot), max(s.Now-v.Started-v.Stalled, 0)
-	times := &j.Task.RunTimes
-	length, done := s.Forecast.Length(times, j.Features)*float64(j.Share), j.Done+computed*speed
+	times, part, done := &j.Task.RunTimes, 1.0, j.Done
 	if v.Step > j.Next {
-		length, done = length*j.Part(min(v.Step, j.End-1), j.End), max(computed-v.stepAt, 0)*speed
+		part, computed, done = j.Part(min(v.Step, j.End-1), j.End), max(computed-v.stepAt, 0), 0
 	}
-	p := Prospect{Work: forecast.Left(length, done), Again: length}
+	length := s.Forecast.Length(times, j.Features) * float64(j.Share) * part
+	if v.Movable { // a move costs next to nothing, so a mere overrun is held against its machine
+		speed = min(speed, length*math.Exp(math.Sqrt(s.Forecast.Variance(times)))/computed)
+	}
+	done += computed * speed
+	longest := Never
+	if len(j.Task.finished) >= peers && done > s.Config.Lease {
+		median, deviation := j.Task.finished.middle()
+		longest = median * j.unit() * part * max(overdue, math.Exp(3*deviation))
+	} else if times.Finished >= peers-1 && len(j.Task.finished) < times.Finished { // a new leader has only their mean
+		longest = overdue * length
+	}
+	p := Prospect{Work: forecast.Left(length, done), Again: min(length, longest), Overdue: max(done-longest, 0)}
 	p.Waits = min(p.Work/speed*v.Stalling/max(1-v.Stalling, 1e-3), v.Stalled)
-	if times.Finished >= peers {
-		p.Overdue = max(done-length*math.Exp(3*math.Sqrt(s.Forecast.Variance(times))), 0)
-	}
 	p.Left = p.Work/speed + p.Waits + p.Overdue
 	return p
 }
 
-// peers is how many of a task's jobs must have finished for another to count as overdue.
-const peers = 4
+// overdue is how many times as long as its peers a run must take, at least, for that to need a cause.
+const overdue = 3
 
 // Slow reports whether p is so far below the average that it should not have the jobs which end the night.
 func (s *Grid) Slow(p *Pilot) bool { return s.Speeds.Speed(p) < s.Weights.Slow }
