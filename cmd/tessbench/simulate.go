@@ -126,6 +126,8 @@ func newSimulateCommand() *cobra.Command {
 	f.StringVar(&model.First, "first", "", "hear the pilots of this `region` a moment before the others")
 	f.BoolVar(&model.AsReplayed, "as-replayed", false, "take an hour unsaved to be 60 leases, as a replay's grid does, and not 12 save intervals")
 	f.Int64Var(&model.BlockBytes, "block-bytes", 0, "what if columns were fetched and served in blocks of this size")
+	f.BoolVar(&model.Factories, "factories", false, "start the clouds' machines where a budget that their factories share would have them")
+	cmd.MarkFlagsMutuallyExclusive("factories", "tight-bound") // which counts each region's slots
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&model.UnnamedColumns, "unnamed-columns", false, "have no user name any columns, so that they are learned from each task's first job")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")

@@ -17,6 +17,7 @@ type gridFile struct {
 	Origins      []originEntry      `yaml:"origins,omitempty"`
 	Groups       []groupEntry       `yaml:"groups,omitempty"`
 	Destinations []destinationEntry `yaml:"destinations,omitempty"`
+	Budgets      []budgetEntry      `yaml:"budgets,omitempty"`
 	Settings     settingsEntry      `yaml:"settings"`
 	Login        *providerEntry     `yaml:"login,omitempty"`
 }
@@ -58,6 +59,13 @@ type destinationEntry struct {
 	Stores      []string `yaml:"stores,flow,omitempty"`
 	Region      string   `yaml:"region,omitempty"`
 	Transfers   uint32   `yaml:"transfers,omitempty"`
+}
+
+type budgetEntry struct {
+	Name     string   `yaml:"name"`
+	Sites    []string `yaml:"sites,flow"`
+	MaxCores *uint32  `yaml:"max_cores,omitempty"`
+	PerHour  *float64 `yaml:"per_hour,omitempty"`
 }
 
 type settingsEntry struct {
@@ -126,6 +134,9 @@ func (f *gridFile) layout() *api.Layout {
 			Durable: d.Durable, Stores: d.Stores, Region: d.Region, Transfers: d.Transfers,
 		})
 	}
+	for _, b := range f.Budgets {
+		l.Budgets = append(l.Budgets, &api.Budget{Name: b.Name, Sites: b.Sites, MaxCores: b.MaxCores, PerHour: b.PerHour})
+	}
 	if p := f.Login; p != nil {
 		l.Login = &api.Provider{
 			Issuer: p.Issuer, ClientId: p.ClientID, ClientSecret: p.Secret, UserClaim: p.UserClaim, GroupsClaim: p.GroupsClaim,
@@ -167,6 +178,9 @@ func newGridFile(l *api.Layout) *gridFile {
 	}
 	for _, d := range l.Destinations {
 		f.Destinations = append(f.Destinations, destinationEntry{d.Name, d.Url, d.Credentials, d.Ca, d.Users, d.Groups, d.Durable, d.Stores, d.Region, d.Transfers})
+	}
+	for _, b := range l.Budgets {
+		f.Budgets = append(f.Budgets, budgetEntry{b.Name, b.Sites, b.MaxCores, b.PerHour})
 	}
 	if p := l.Login; p != nil {
 		f.Login = &providerEntry{p.Issuer, p.ClientId, p.ClientSecret, p.UserClaim, p.GroupsClaim, p.AllowGroups, p.Scopes}

@@ -39,6 +39,9 @@ type Options struct {
 	AsReplayed bool
 	// UnnamedColumns has no user name any columns, so that a task's are known only once one of its jobs has read a file and reported.
 	UnnamedColumns bool
+	// Factories has the clouds' machines started by factories that share a budget, and so where the plan wants them. It is off because
+	// scenarios say where their machines are. Turn it on to see what a budget gains; see journal/shared-budget.md.
+	Factories bool
 	Product
 
 	oracle func(*world) // called at each step, by tests that try to beat the bound
@@ -64,6 +67,7 @@ type world struct {
 	elections     int // under way
 	accounts      map[string]account
 
+	clouds      *clouds
 	agenda      agenda
 	tasks       []task
 	jobs        []job
@@ -109,6 +113,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	}
 	w.warmCaches()
 	eachNewDataset(w, w.at)
+	w.clouds = newClouds(w)
 	moves := s.Timeline()
 	if o.First != "" {
 		if w.byName[o.First] == nil {
@@ -120,7 +125,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		moves = append(moves, late)
 	}
 	for _, m := range moves {
-		w.at(m.TimeS, func() { w.move(m) })
+		w.at(m.TimeS, func() { w.move(w.clouds.steer(m)) })
 	}
 	if s.ScoredFromS > 0 {
 		w.at(s.ScoredFromS, w.beginScoring)

@@ -37,6 +37,7 @@ type factory struct {
 	known    map[string]bool // its pilots that were heard then
 	recent   []berth         // of the last of them that were new, oldest first
 	quiet    int             // offers since the last
+	stake
 }
 
 func madeBy(factory, pilot string) bool {
@@ -50,8 +51,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	if site == nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("the token's site is not in the grid's layout"))
 	}
-	if req.GetFactory() == "" || req.GetMachine().GetTotal().GetCores() == 0 || !(req.GetCycleS() > 0) {
-		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an offer needs a factory's name, a machine with cores, and a cycle"))
+	if req.GetFactory() == "" || req.GetMachine().GetTotal().GetCores() == 0 || !(req.GetCycleS() > 0) || !priced(req.GetHolding()) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an offer needs a factory's name, a machine with cores, a cycle, and no price below 0"))
 	}
 	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
 		at := r.sites.get(site.GetName())
@@ -68,6 +69,10 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		}
 		m.Tags, m.User = at.vouch(m.Tags), auth.Caller(ctx).GetOnlyUser()
 		m.OneUser = m.User != ""
+		shared := purse{r.sites, r.dir.Budget(at.name)}
+		if shared.Budget != nil && shared.refusal(req.GetHolding()) != "" {
+			req.Lendable, f.problem = 0, shared.refusal(req.GetHolding())
+		}
 		if at.draining {
 			req.Lendable = 0
 		}
@@ -78,8 +83,21 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			resp.Wanted = uint32(r.sites.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown), f.likely(at.name, m)...))
 			r.repack(site.GetRegion())
 		}
+		h := req.GetHolding()
+		f.holding, f.bid = h, schedule.Bid{Region: m.Region, Site: at.name, Cores: m.Cores, PerHour: h.GetPilotHour(), Coming: int(h.GetComing())}
+		if shared.Budget != nil {
+			f.bid.Pilots = min(int(resp.GetWanted())-f.bid.Coming, int(h.GetStartable()))
+			shared.grant(f, req.GetCycleS())
+			resp.MayStart = new(uint32(f.granted))
+			// The plan must not count one budget in every region. One pilot keeps in view the jobs that fit only this factory's.
+			r.sites.sched.SetSupply(key, m, min(int(req.GetLendable()), max(f.bid.Coming+f.granted, 1)))
+		}
 		return resp
 	})
+}
+
+func priced(h *api.Holding) bool {
+	return h.GetPerHour() >= 0 && h.GetPilotHour() >= 0 && !math.IsInf(h.GetPerHour()+h.GetPilotHour(), 0)
 }
 
 // noteHosts carries on from the factory's last offer.

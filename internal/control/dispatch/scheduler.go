@@ -96,6 +96,7 @@ type pinScheduler interface {
 type supplyScheduler interface {
 	SetSupply(factory string, m schedule.Machine, pilots int)
 
+	Divide(left schedule.Budget, bids []schedule.Bid) []int
 	Wanted(factory string, m schedule.Machine, life float64, likely ...schedule.Machine) int
 }
 

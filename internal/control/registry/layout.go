@@ -106,7 +106,26 @@ func (s *State) setLayout(given *api.Layout) error {
 			return fmt.Errorf("region %s still has the %s %s; remove that first", n.Region, n.Role.Word(), n.Name)
 		}
 	}
-	return checkProvider(layout.Login)
+	return errors.Join(checkBudgets(d), checkProvider(layout.Login))
+}
+
+func checkBudgets(d *api.Directory) error {
+	shared := map[string]bool{}
+	for _, b := range d.Layout.Budgets {
+		if b.MaxCores == nil && b.PerHour == nil || !(b.GetPerHour() >= 0) || len(b.Sites) == 0 {
+			return fmt.Errorf("budget %s needs sites, and max_cores or a per_hour of 0 or more", b.Name)
+		}
+		for _, site := range b.Sites {
+			if d.Site(site) == nil {
+				return fmt.Errorf("budget %s has the site %q, which no region lists", b.Name, site)
+			}
+			if shared[site] {
+				return fmt.Errorf("site %s is listed twice in budgets", site)
+			}
+			shared[site] = true
+		}
+	}
+	return checkNames("budget", d.Layout.Budgets, checkName)
 }
 
 func checkSharedLinks(d *api.Directory) error {
@@ -151,6 +170,7 @@ func describeChanges(before, after *api.Layout) []string {
 		listChanges("shared link", before.SharedLinks, after.SharedLinks),
 		listChanges("origin", before.Origins, after.Origins), listChanges("group", before.Groups, after.Groups),
 		listChanges("destination", before.Destinations, after.Destinations),
+		listChanges("budget", before.Budgets, after.Budgets),
 		fieldChanges("settings", before.Settings, after.Settings), fieldChanges("login", before.Login, after.Login))
 }
 

@@ -130,7 +130,7 @@ func (f *Factory) cycle(ctx context.Context) error {
 	}
 	var starts int
 	if offerErr == nil {
-		starts = f.decide(now, int(answer.GetWanted()))
+		starts = granted(answer, f.decide(now, int(answer.GetWanted())))
 	}
 	return errors.Join(offerErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
 }
@@ -203,6 +203,6 @@ func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
 	}
 	f.hear(now, answer, nil)
 	fmt.Fprintf(w, "The site has %d of at most %d pilots, and there is work for %d more. This cycle would start %d and stop %d.\n",
-		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), f.decide(now, int(answer.GetWanted())), len(f.stops(now)))
+		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), granted(answer, f.decide(now, int(answer.GetWanted()))), len(f.stops(now)))
 	return nil
 }

@@ -102,7 +102,7 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 	had.Cores = asked.Cores // which a pilot lends whatever its machine has
 	return &api.OfferRequest{
 		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
-		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"),
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"), Holding: f.holding(lendable),
 		Machine: &api.Machine{
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
 			Total: api.NewResources(asked.Or(had.Vector).Min(had.Or(asked))),

@@ -179,6 +179,25 @@ func (p policy) startable(now time.Time) int {
 
 func (p policy) lendable(now time.Time) int { return len(p.coming()) + p.startable(now) }
 
+// holding is what the factory takes of a budget that it may share, when it can lend so many more pilots.
+func (p policy) holding(lendable int) *api.Holding {
+	coming := min(len(p.coming()), lendable)
+	h := &api.Holding{Coming: uint32(coming), Startable: uint32(max(min(lendable, most(p.cfg.MaxPending))-coming, 0)), PilotHour: p.cfg.Budget.PilotHour}
+	for _, name := range p.names() {
+		e := p.Pilots[name]
+		h.Cores, h.PerHour = h.Cores+uint32(e.copies()*e.Cores), h.PerHour+float64(e.copies())*e.Hourly
+	}
+	return h
+}
+
+// granted is how many of so many pilots the matchmaker's answer lets it ask for.
+func granted(answer *api.OfferResponse, pilots int) int {
+	if answer.MayStart == nil {
+		return pilots
+	}
+	return min(pilots, int(answer.GetMayStart()))
+}
+
 func (p policy) problem() string {
 	switch {
 	case min(p.cfg.limit(), most(p.cfg.MaxPending)) == 0:

@@ -1,0 +1,80 @@
+package dispatch
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/schedule"
+)
+
+// Factories that share a budget each say what they hold, and may add only what they are granted. A grant counts as held
+// until their next offer. Nothing is logged, so a new leader grants nothing until it has heard them all, or waited for them.
+
+// A stake is a factory's part in a budget.
+type stake struct {
+	holding *api.Holding
+	bid     schedule.Bid
+	granted int
+}
+
+// A purse is one budget, as it stands.
+type purse struct {
+	*sites
+	*api.Budget
+}
+
+// refusal says why a factory can have no part in the budget, if it cannot.
+func (p purse) refusal(h *api.Holding) string {
+	if h == nil {
+		return fmt.Sprintf("its factory is too old for budget %s: upgrade it", p.GetName())
+	}
+	if p.PerHour != nil && h.GetPilotHour() == 0 {
+		return fmt.Sprintf("budget %s limits money, so its factory needs a budget.pilot_hour", p.GetName())
+	}
+	return ""
+}
+
+// left is what nobody holds or has been granted. Pilots that no factory speaks for count too, at the highest price.
+func (p purse) left(cycle float64) schedule.Budget {
+	left := schedule.Budget{Cores: math.Inf(1), PerHour: math.Inf(1)}
+	if p.MaxCores != nil {
+		left.Cores = float64(p.GetMaxCores())
+	}
+	if p.PerHour != nil {
+		left.PerHour = p.GetPerHour()
+	}
+	var strays, dearest float64
+	for _, name := range p.GetSites() {
+		s, spoken := p.get(name), 0.0
+		if len(s.factories) == 0 && p.now < max(p.graceUntil, offerCycles*cycle) {
+			return schedule.Budget{}
+		}
+		for _, f := range s.factories {
+			spoken += float64(f.holding.GetCores()) + float64(f.granted*f.bid.Cores)
+			left.PerHour -= f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
+			dearest = max(dearest, f.bid.PerHour/float64(max(f.bid.Cores, 1)))
+		}
+		strays += max(float64(s.tally.cores)-spoken, 0)
+		left.Cores -= spoken
+	}
+	return schedule.Budget{Cores: max(left.Cores-strays, 0), PerHour: max(left.PerHour-strays*dearest, 0)}
+}
+
+// grant gives f, which has just made an offer, its part of what is left. The other factories' parts are kept for their next offers.
+func (p purse) grant(f *factory, cycle float64) {
+	bids := []schedule.Bid{f.bid}
+	for _, name := range p.GetSites() {
+		factories := p.get(name).factories
+		for _, key := range slices.Sorted(maps.Keys(factories)) {
+			if other := factories[key]; other != f && other.bid.Cores > 0 {
+				bid := other.bid
+				bid.Pilots, bid.Coming = bid.Pilots-other.granted, bid.Coming+other.granted
+				bids = append(bids, bid)
+			}
+		}
+	}
+	f.granted = p.sched.Divide(p.left(cycle), bids)[0]
+}
