@@ -3,6 +3,7 @@ package virtual
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/scenario"
@@ -50,10 +51,7 @@ func (p *pilot) machine() schedule.Machine {
 
 // Origin implements schedule.Source.
 func (w *world) Origin(file uint64) string {
-	if o := w.files[file].origin; len(o.holders) == 1 {
-		return o.name
-	}
-	return ""
+	return strings.Join(slices.Sorted(slices.Values(w.Holders(w.files[file].origin.name))), " ")
 }
 
 // planReads lists what a's pilot asks of the caches. It copies each input whole before the program that is given

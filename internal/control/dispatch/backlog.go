@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -56,10 +57,7 @@ func (b *backlog) Origin(file uint64) string {
 			holders = append(holders, n.GetName())
 		}
 	}
-	if len(holders) != 1 {
-		return ""
-	}
-	return holders[0]
+	return strings.Join(slices.Sorted(slices.Values(holders)), " ")
 }
 
 // open has the scheduler read a task's waiting jobs afresh.

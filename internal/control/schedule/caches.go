@@ -63,11 +63,6 @@ func (s *Scheduler) SetHeld(cacheName string, id uint64, held Held) {
 		f.Held = slices.Delete(f.Held, at, at+1)
 		delete(c.Files, id)
 	}
-	if t := f.Transfer(r); t != nil && held.Parts == Whole && t.Goal.Bytes(f) < f.Size/2 { // the cache could not pick the columns out
-		for _, c := range t.Want {
-			s.Measured(c.ID, f.Size, f.Size)
-		}
-	}
 	s.stager.Warmed(f, r, before)
 	s.repost(f, r, before)
 	s.state.Forget(f)

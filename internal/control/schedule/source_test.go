@@ -150,3 +150,15 @@ func TestFilesOnTapeHoldUpNoOtherUser(t *testing.T) {
 		t.Errorf("explained as %+v", w)
 	}
 }
+
+func TestMirrorsHaveACapOnlyIfEachHas(t *testing.T) {
+	for second, want := range map[float64]string{gib: "1 [] b", 0: "1 []"} {
+		g := newRig(t, Config{Links: links(), Egress: map[string]float64{"x": gib, "y": second}})
+		g.origin = func(uint64) string { return "x y" }
+		g.hold("a")
+		g.hold("b", 1)
+		g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+		g.submit(Task{User: "u"}, reading(1))
+		g.expectOrders("a", want)
+	}
+}

@@ -105,7 +105,7 @@ type Input struct {
 type Source interface {
 	// Waiting returns the waiting jobs among a task's numbers from to to-1.
 	Waiting(task uint64, from, to uint32) []Job
-	// Origin names the origin that a file comes from, or is empty if several have it.
+	// Origin names the origins that have a file, in order and with spaces between. It is empty if the file comes from none.
 	Origin(file uint64) string
 	// Owner names the cache of a region that would fetch a file.
 	Owner(file uint64, region string) string

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"slices"
+	"strings"
 
 	"example.org/tess/internal/control/schedule/state"
 )
@@ -57,7 +58,14 @@ func (p *Stager) egress(o *state.Source) float64 {
 	if o.Region != nil {
 		return max(o.Region.Top()-o.Region.Uploads, o.Region.Top()/100)
 	}
-	return p.Config.Egress[o.Name]
+	var sum float64
+	for name := range strings.SplitSeq(o.Name, " ") { // caches spread files over mirrors
+		if p.Config.Egress[name] == 0 {
+			return 0
+		}
+		sum += p.Config.Egress[name]
+	}
+	return sum
 }
 
 // secondHand reports whether r should wait for another region's copy of f, so that origins send little twice:
