@@ -3,7 +3,10 @@ package store
 import (
 	"context"
 	"net/http"
+	"slices"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -24,8 +27,9 @@ func (s *server) whileWell(h handler) handler {
 }
 
 func (s *server) serveReady(w http.ResponseWriter, _ *http.Request) {
-	if v := s.view.Load(); s.sick() != nil || v != nil && len(v.up) == 0 {
-		http.Error(w, "its disk fails, or no other store answers it", http.StatusServiceUnavailable)
+	v := s.view.Load()
+	if s.sick() != nil || v != nil && !slices.ContainsFunc(placement.Seconds(s.Directory(), s.self(), ""), func(n *api.Node) bool { return placement.Among(v.up, n) }) {
+		http.Error(w, "its disk fails, or no store that could take a second copy answers it", http.StatusServiceUnavailable)
 	}
 }
 
