@@ -44,7 +44,7 @@ type originEntry struct {
 
 type groupEntry struct {
 	Name   string     `yaml:"name"`
-	Weight float64    `yaml:"weight"`
+	Weight float64    `yaml:"weight,omitempty"`
 	Quota  units.Size `yaml:"quota,omitempty"`
 }
 

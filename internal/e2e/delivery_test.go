@@ -301,6 +301,11 @@ func TestGroupQuotasAndExpiry(t *testing.T) {
 	g.amend(func(l *api.Layout) {
 		l.Groups, l.Settings.KeepOutputsS = []*api.Group{{Name: "higgs", QuotaBytes: 1e6}}, 3600
 	})
+	g.amend(func(l *api.Layout) {
+		if l.Groups[0].GetWeight() != 0 {
+			t.Error("a quota has made the group's members share one weight")
+		}
+	})
 	held := bob.submit(write)
 	bob.says(1, "the group higgs stores 1.2", "wait", held)
 	g.as(t, "cat", "top", "higgs").says(0, "expires in 1h", "submit", "--wait", "--", "true")

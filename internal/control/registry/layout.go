@@ -86,10 +86,7 @@ func (s *State) setLayout(given *api.Layout) error {
 		return err
 	}
 	for _, group := range layout.Groups {
-		if group.QuotaBytes > 0 {
-			group.Weight = cmp.Or(group.Weight, 1)
-		}
-		if !(group.Weight > 0) {
+		if onlyQuota := group.Weight == 0 && group.QuotaBytes > 0; !onlyQuota && !(group.Weight > 0) {
 			return fmt.Errorf("group %s needs a weight above 0", group.Name)
 		}
 	}
