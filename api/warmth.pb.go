@@ -937,6 +937,7 @@ type OrdersResponse struct {
 	// Those that stage uses, and that no response has defined since the last with reset or forget_selections.
 	Selections       []*Selection `protobuf:"bytes,7,rep,name=selections,proto3" json:"selections,omitempty"`
 	ForgetSelections bool         `protobuf:"varint,8,opt,name=forget_selections,json=forgetSelections,proto3" json:"forget_selections,omitempty"` // later orders use no earlier definition. Those that are queued keep theirs.
+	TellNow          bool         `protobuf:"varint,20,opt,name=tell_now,json=tellNow,proto3" json:"tell_now,omitempty"`                           // and nothing else: the leader is new, and has yet to hear from this cache
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1023,6 +1024,13 @@ func (x *OrdersResponse) GetSelections() []*Selection {
 func (x *OrdersResponse) GetForgetSelections() bool {
 	if x != nil {
 		return x.ForgetSelections
+	}
+	return false
+}
+
+func (x *OrdersResponse) GetTellNow() bool {
+	if x != nil {
+		return x.TellNow
 	}
 	return false
 }
@@ -1236,7 +1244,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\x05reign\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x15\n" +
-	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\x9b\x02\n" +
+	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\xb6\x02\n" +
 	"\x0eOrdersResponse\x12\x19\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\x05reign\x12\x10\n" +
@@ -1248,7 +1256,8 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
 	"selections\x18\a \x03(\v2\x12.tess.v1.SelectionR\n" +
 	"selections\x12+\n" +
-	"\x11forget_selections\x18\b \x01(\bR\x10forgetSelections\"\x81\x01\n" +
+	"\x11forget_selections\x18\b \x01(\bR\x10forgetSelections\x12\x19\n" +
+	"\btell_now\x18\x14 \x01(\bR\atellNow\"\x81\x01\n" +
 	"\x05Stage\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
 	"\x05parts\x18\x02 \x01(\x06R\x05parts\x12\x1f\n" +

@@ -40,6 +40,7 @@ type cache struct {
 	seq          uint64
 	complete     bool // its snapshot has arrived in full
 	down         bool // it must start again with a snapshot
+	prompted     bool // it has been asked to tell
 	heard        float64
 	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
@@ -257,6 +258,11 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 	call := make(chan *api.OrdersResponse, 1)
 	r.post(func() {
 		c := r.caches.cache(auth.Caller(ctx))
+		if c.incarnation == 0 && !c.prompted { // an idle cache would stay silent for far longer than warmthGrace
+			c.prompted = true
+			call <- &api.OrdersResponse{Generation: req.GetGeneration(), Seq: req.GetSeq(), TellNow: true}
+			return
+		}
 		if req.GetGeneration() == r.id && req.GetSeq() == c.sent.GetSeq() {
 			c.sent = nil
 		}

@@ -54,3 +54,14 @@ func TestAJobFailsWhenNoOriginHasItsFile(t *testing.T) {
 		t.Errorf("the reason is %q", reason)
 	}
 }
+
+func TestANewLeaderAsksAnIdleCacheOnceWhatItHolds(t *testing.T) {
+	cache := start(t, nil).cache()
+	req := &api.OrdersRequest{Incarnation: 7, Generation: 99, Seq: 5, HoldS: 0.05}
+	for _, want := range []bool{true, false} {
+		resp := must(dial.Retry(t.Context(), time.Second, cache.Orders, req))
+		if resp.TellNow != want || resp.Generation != req.Generation || resp.Seq != req.Seq { // an old cache must see no new orders
+			t.Errorf("got %v", resp)
+		}
+	}
+}

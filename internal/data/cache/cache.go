@@ -42,6 +42,7 @@ type Cache struct {
 	site *siteSource
 	// incarnation tells this start of the cache from the others.
 	incarnation       uint64
+	tellNow           atomic.Bool // a new leader waits to hear from it
 	members           *members
 	link              *link
 	inbound, outbound *pacer

@@ -42,7 +42,7 @@ func (c *Cache) tell(ctx context.Context) error {
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
 		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable())+len(req.GetMeasured()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
 		quiet := time.Since(told)
-		if news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
+		if c.tellNow.Swap(false) || news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
 			resp := persist(ctx, c, 0, leader.Tell, req)
 			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
 			if resp != nil && !reset {
@@ -81,6 +81,10 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 		orders := persist(ctx, c, hold, leader.Orders, req)
 		if orders == nil {
 			return nil
+		}
+		if orders.GetTellNow() {
+			c.tellNow.Store(true)
+			continue
 		}
 		if orders.GetReset_() {
 			unpin.Reset(c.node.Directory().Lease())
