@@ -377,19 +377,20 @@ func TestAWriteThatOnlyTracingCutsShortMustBeFinished(t *testing.T) {
 			`sys.stdout.buffer.write(data); sys.stdout.flush()`:                                   nil,
 			`os.writev(1, [b"a", data])`:                                                          {trace.Untraceable},
 			`rest = memoryview(data)[os.writev(1, [b"a", data]) - 1:]; os.writev(1, [b"", rest])`: nil,
-			`os.write(1, data)`:                                                 {trace.Untraceable},
-			`os.write(1, data); os.write(1, b"next")`:                           {trace.Untraceable},
-			`signal.signal(signal.SIGCHLD, lambda *_: None); os.write(1, data)`: nil,
+			`os.writev(1, [data]); os.write(1, b"next")`:                                          {trace.Untraceable},
+			`os.write(1, data) == len(data) or os._exit(1)`:                                       unlessFinished(),
+			`n = os.write(1, data); os.write(1, b"next"); assert n == len(data)`:                  unlessFinished(),
+			`signal.signal(signal.SIGCHLD, lambda *_: None); os.write(1, data)`:                   nil,
 		} {
 			must(t, c.ClearWork())
-			_, seen := watched(t, c, `python3 -c '
+			out, seen := watched(t, c, `{ python3 -c '
 import fcntl, os, signal, sys, termios
 data = bytes(1 << 20)
 if not os.fork():
     while int.from_bytes(fcntl.ioctl(1, termios.FIONREAD, bytes(4)), "little") < 1 << 16: pass
     os.system("(sleep 0.2; : >gone) >&- &"); os._exit(0)
-`+write+`' | { until [ -e gone ]; do :; done; cat >/dev/null; }`)
-			if !seen.isJust(want...) {
+`+write+`' || : >failed; } | { until [ -e gone ]; do :; done; cat >/dev/null; }; ls`)
+			if !seen.isJust(want...) || want == nil && out != "gone" {
 				t.Errorf("after %s the sandbox saw %v", write, seen)
 			}
 		}
@@ -474,7 +475,7 @@ def steal():
     os.kill(os.getpid(), signal.SIGCHLD)
     while True: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
 threading.Thread(target=steal, daemon=True).start()
-os.write(w, bytes(1 << 20))`
+os.writev(w, [bytes(1 << 20)])`
 	for name, text := range map[string]string{
 		"another thread": "python3 -c '" + stolen + "'",
 		"a full disk":    withMounts(`python3 -c "import os; os.write(1, bytes(1 << 20))" >small/f`),
@@ -507,7 +508,7 @@ threading.Thread(target=steal, daemon=True).start()
 	for _, read := range []string{
 		`ours.recv(4, socket.MSG_WAITALL)`, `ours.recvmsg(4, 0, socket.MSG_WAITALL)`,
 		`while len(open("/dev/urandom", "rb", 0).read(1 << 24)) in (1 << 24, *range(4096)): pass`,
-	} {
+	}[:2+len(unlessFinished())] { // where the last is finished, it never comes back short
 		if out, seen := watched(t, c, "python3 -c '"+stolen+read+"'"); !seen.isJust(trace.Untraceable) {
 			t.Errorf("after %s the sandbox saw %v: %s", read, seen, out)
 		}

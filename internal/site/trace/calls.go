@@ -105,7 +105,9 @@ func (t *tracer) called(th *thread) bool {
 			th.args[i] = uint64(uint32(th.args[i]))
 		}
 	}
-	if (c.enter == nil || c.enter(t, th)) && c.leave != nil {
+	if th.finishing != nil && t.goesOn(th) {
+		th.call = c
+	} else if (c.enter == nil || c.enter(t, th)) && c.leave != nil {
 		th.call = c
 	}
 	return !t.waits(th)

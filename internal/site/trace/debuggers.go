@@ -77,9 +77,10 @@ func (t *tracer) waits(th *thread) bool {
 
 // lend lets go of a stopped thread if a debugger waits for it, and reports whether it has.
 func (t *tracer) lend(th *thread, pass syscall.Signal) bool {
-	if _, wanted := t.loans[th.id]; !wanted {
+	if _, wanted := t.loans[th.id]; !wanted || th.finishing != nil && th.finishing.entered {
 		return false
 	}
+	th.endFinishing()
 	_ = ptrace(unix.PTRACE_DETACH, th.id, 0, uintptr(pass))
 	th.call = nil
 	t.release(th.id)

@@ -30,12 +30,12 @@ func fileCalls() []call {
 		return []seccomp.Test{seccomp.Not(seccomp.Has(arg, unix.AT_EMPTY_PATH))}
 	}
 	return []call{
-		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: (*tracer).read},
+		{names: strings.Fields("read"), enter: (*tracer).mayBeFile, leave: finishes(1, 0, readsEndlessly, (*tracer).read)},
 		{names: strings.Fields("readv"), enter: (*tracer).mayBeFile, leave: uses(0)},
 		{names: strings.Fields("recvfrom"), when: []seccomp.Test{seccomp.Has(3, unix.MSG_WAITALL)}, leave: leftUnread(oneBuffer, streamGoesOn(3))},
 		{names: strings.Fields("recvmsg"), when: []seccomp.Test{seccomp.Has(2, unix.MSG_WAITALL)}, leave: leftUnread(messageBuffers, streamGoesOn(2))},
-		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: leftUnread(firstBuffer, always)},
-		writing("write pwrite64", oneBuffer),
+		{names: strings.Fields("getrandom"), when: []seccomp.Test{seccomp.AtLeast(1, atomicWrite+1)}, leave: finishes(0, atomicWrite+1, always, leftUnread(firstBuffer, always))},
+		finished(writing("write pwrite64", oneBuffer)),
 		writing("writev pwritev pwritev2", listedBuffers),
 		writing("sendto", oneBuffer, seccomp.AtLeast(2, atomicWrite+1), seccomp.Not(seccomp.Has(3, unix.MSG_DONTWAIT))),
 		writing("sendmsg", messageBuffers, seccomp.Not(seccomp.Has(2, unix.MSG_DONTWAIT))),

@@ -2,10 +2,12 @@ package trace
 
 import "golang.org/x/sys/unix"
 
+const wideCode = 0x33 // __USER_CS
+
 // repeatCall has the kernel make a call again that has given EINTR, unless a handler runs first.
 // The thread is stopped at a signal.
 func repeatCall(th *thread) {
-	const wideCode, restartUnlessHandled = 0x33, 514 // __USER_CS and ERESTARTNOHAND
+	const restartUnlessHandled = 514 // ERESTARTNOHAND
 	var regs unix.PtraceRegs
 	if fetch(unix.PTRACE_GETREGS, th.id, 0, &regs) != nil || regs.Cs != wideCode || int64(regs.Rax) != -int64(unix.EINTR) {
 		return
@@ -32,4 +34,25 @@ func isTimed(regs *unix.PtraceRegs) bool {
 		return regs.R10&withTimeout != 0
 	}
 	return false
+}
+
+// registers are those of a thread whose call has returned.
+type registers unix.PtraceRegs
+
+func (r *registers) save(th *thread) bool {
+	return fetch(unix.PTRACE_GETREGS, th.id, 0, r) == nil && r.Cs == wideCode
+}
+
+// callAgain has the thread make the call once more, with another address and size from the given argument on.
+func (r *registers) callAgain(th *thread, buffer int, address, size uint64) {
+	const instruction = 2 // the length of syscall
+	next := *r
+	args := []*uint64{&next.Rdi, &next.Rsi, &next.Rdx}
+	next.Rax, next.Rip, *args[buffer], *args[buffer+1] = r.Orig_rax, r.Rip-instruction, address, size
+	_ = fetch(unix.PTRACE_SETREGS, th.id, 0, &next) // it may have been killed
+}
+
+func (r *registers) giveResult(th *thread, result uint64) {
+	r.Rax = result
+	_ = fetch(unix.PTRACE_SETREGS, th.id, 0, r) // likewise
 }

@@ -2,3 +2,10 @@ package trace
 
 // repeatCall cannot: the result has taken the place of the call's first argument.
 func repeatCall(*thread) {}
+
+// registers are not saved, so no call is finished: that has been tried only on amd64.
+type registers struct{}
+
+func (*registers) save(*thread) bool                      { return false }
+func (*registers) callAgain(*thread, int, uint64, uint64) {}
+func (*registers) giveResult(*thread, uint64)             {}

@@ -13,7 +13,7 @@ import (
 )
 
 // The kernel wakes a traced thread even for a signal that it ignores, such as SIGCHLD, or that the tracer will keep from it.
-// A large write to a pipe then comes back short. Most programs write the rest. One that does not, such as Python with -u, is started again untraced.
+// A large write to a pipe then comes back short. Unless the tracer finishes it, a program that does not write the rest is started again untraced.
 // So is one whose read was meant to be whole. A call that gives EINTR is made again, unless it waits for a time.
 
 // atomicWrite is the most that a pipe takes whole or not at all.
@@ -144,6 +144,9 @@ func isEndless(path string) bool {
 
 // interrupted follows a signal, which the thread is to get if it is admitted.
 func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
+	if th.finishing != nil && admitted && th.catches(signal) {
+		th.endFinishing()
+	}
 	if signal == unix.SIGSTOP || signal == unix.SIGTSTP { // these do the same to any program
 		if th.remainder != nil && th.remainder.read {
 			th.remainder = nil
@@ -153,11 +156,16 @@ func (t *tracer) interrupted(th *thread, signal syscall.Signal, admitted bool) {
 	if repeatCall(th); th.remainder == nil || th.remainder.settled {
 		return
 	}
-	if caught, _ := strconv.ParseUint(fieldOf(th.id, "status", "SigCgt"), 16, 64); admitted && set(caught)&bit(signal) != 0 {
+	if admitted && th.catches(signal) {
 		th.remainder = nil
 	} else if th.remainder.read {
 		t.droppedRemainder()
 	}
+}
+
+func (th *thread) catches(signal syscall.Signal) bool {
+	caught, _ := strconv.ParseUint(fieldOf(th.id, "status", "SigCgt"), 16, 64)
+	return set(caught)&bit(signal) != 0
 }
 
 func (t *tracer) droppedRemainder() {

@@ -309,6 +309,7 @@ type thread struct {
 	name    string // what it names, if that had to be read beforehand
 
 	remainder *remainder // of its last call
+	finishing *finishing
 }
 
 func newTracer(opts Options, dir string) *tracer {
@@ -416,7 +417,7 @@ func (t *tracer) replaced(th *thread) {
 		delete(t.threads, caller.id)
 	}
 	t.record(found, caller.name)
-	th.call, t.started = nil, true
+	th.call, th.finishing, t.started = nil, nil, true
 }
 
 func (t *tracer) gone(id int, status unix.WaitStatus) {

@@ -1,0 +1,52 @@
+package sandbox
+
+import (
+	"runtime"
+	"testing"
+
+	"example.org/tess/internal/site/trace"
+)
+
+// unlessFinished is what is seen of a short call of those that the tracer finishes on amd64.
+func unlessFinished() []trace.Event {
+	if runtime.GOARCH == "amd64" {
+		return nil
+	}
+	return []trace.Event{trace.Untraceable}
+}
+
+// A signal comes every millisecond. Each program prints True if its calls did as they would untraced.
+func TestTheTracerFinishesTheCallsThatItCutsShort(t *testing.T) {
+	if unlessFinished() != nil {
+		t.Skip("only on amd64 does the tracer finish calls")
+	}
+	const storm = `
+import hashlib, multiprocessing, os, signal, subprocess, threading, time
+data = os.urandom(1 << 22); want = hashlib.md5(data).hexdigest().encode()
+def piped(write):
+    p = subprocess.Popen("sleep 0.2; md5sum", shell=True, stdin=-1, stdout=-1); write(p.stdin); p.stdin.close(); return p.stdout.read(32) == want
+def rest(f, left=memoryview(data), short=0):
+    while left := left[os.write(f.fileno(), left):]: short += 1
+    assert short
+def steal():
+    while True: signal.pthread_sigmask(signal.SIG_BLOCK, [10]); signal.pthread_sigmask(signal.SIG_UNBLOCK, [10])
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+`
+	traced(t, func(t *testing.T, c *Sandbox) {
+		for _, program := range []string{
+			`print(piped(lambda f: os.write(f.fileno(), data)))`,
+			`print(piped(lambda f: [f.write(data[at:at + 9000]) for at in range(0, len(data), 9000)]))`,
+			`threading.Thread(target=steal, daemon=True).start(); print(piped(lambda f: os.write(f.fileno(), data)))`,
+			`signal.signal(signal.SIGALRM, lambda *_: 0); print(piped(rest)); signal.setitimer(0, 0)`,
+			`print(multiprocessing.Pool(2, maxtasksperchild=1).map(bytes, [data] * 6, 1) == [data] * 6)`,
+			`p = subprocess.Popen(["sleep", "0.2"], stdin=-1); print(os.write(p.stdin.fileno(), data) == 1 << 16)`,
+			`print(bytes(32) not in os.urandom(1 << 26) and len(os.getrandom(1 << 24)) == 1 << 24)`,
+			`threading.Thread(target=steal, daemon=True).start(); b = open("/dev/urandom", "rb", 0).read(1 << 24); print(len(b) == 1 << 24 and bytes(32) not in b)`,
+		} {
+			seen := c.Watch()
+			if out := saidByPython(t, c, storm+program); out != "True" || len(seen()) > 0 {
+				t.Errorf("%s printed %s, and the sandbox saw %v", program, out, seen())
+			}
+		}
+	})
+}
