@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -32,11 +33,13 @@ func TestStreamedFilesHaveTheSamePathsWithAndWithoutFuse(t *testing.T) {
 			if !lacks {
 				needFuse(t, m)
 			}
-			b := streaming(shell(`echo ${1##*/in/} $(ls "${1%/*/*}") $(wc -c <"$1") $(tail -c 2 "$1")`, "{input}"), api.StreamAs_STREAM_AS_FILE,
-				m.input("x/a", strings.Repeat("A", 10<<20)), m.input("y/a", "BC"), m.input("empty", ""))
-			for range 2 { // the second has the first's sandbox
+			b := streaming(shell(`echo ${1##*/in/} $(find "${1%/*/*/*}" -type f -printf %P) $(wc -c <"$1") $(tail -c 2 "$1")`, "{input}"), api.StreamAs_STREAM_AS_FILE,
+				m.input("x/a", strings.Repeat("A", 10<<20)), nil, m.input("empty", ""))
+			for _, data := range []string{"BC", "DEF"} { // the second has the first's sandbox, and another file of the same name
+				b.Inputs[1] = m.input("y/a", data)
+				second := fmt.Sprint(len(data), " ", data[len(data)-2:])
 				o := m.run(b)
-				o.gives(map[string]string{"stdout": "0/a 0 10485760 AA\n1/a 1 2 BC\n2/empty 2 0\n"})
+				o.gives(map[string]string{"stdout": "streamed/0/a streamed/0/a 10485760 AA\nstreamed/1/a streamed/1/a " + second + "\nstreamed/2/empty streamed/2/empty 0\n"})
 				if read := o.GetUsage().GetReadBytes(); read > 1<<20 != lacks {
 					t.Errorf("%d bytes were fetched", read)
 				}

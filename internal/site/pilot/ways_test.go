@@ -63,10 +63,10 @@ func TestAReaderOfAStalledFileEndsWithItsJobOrItsPilot(t *testing.T) {
 			job = family(pilot.Pid)[1:]
 			return slices.ContainsFunc(job, func(pid int) bool {
 				file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/3", pid))
-				return strings.HasPrefix(file, "/job/streamed/")
+				return strings.HasPrefix(file, "/job/in/streamed/")
 			})
 		})
-		if mounts, err := os.ReadFile("/proc/self/mounts"); err != nil || bytes.Contains(mounts, []byte("/job/streamed")) {
+		if mounts, err := os.ReadFile("/proc/self/mounts"); err != nil || bytes.Contains(mounts, []byte("/job/in/streamed")) {
 			t.Errorf("the machine sees the job's mount: %v", err)
 		}
 		end(task, pilot)

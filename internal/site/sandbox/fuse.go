@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,9 +16,8 @@ import (
 
 const (
 	fuseDevice = "/dev/fuse"
-	// FuseFromInputs is the way to it from Sandbox.Inputs.
-	FuseFromInputs = "../" + fuseName
-	fuseName       = "streamed"
+	// FuseFolder is its name in Sandbox.Inputs. To remove that folder would unmount it.
+	FuseFolder = "streamed"
 )
 
 // Fuse returns nil if a Tenant may ask for FUSE, and otherwise why it may not.
@@ -47,20 +47,27 @@ func (k *supervisor) mountFuse() error {
 	if !k.Fuse {
 		return nil
 	}
-	target := k.Root + jobRoot + "/" + fuseName
-	if err := os.Mkdir(target, 0o755); err != nil {
-		return err
-	}
 	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0) // the kernel wants it opened in the mount's user namespace
 	if err != nil {
 		return fmt.Errorf("open %s: %w", fuseDevice, err)
 	}
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=%d,group_id=%d,allow_other", fd, os.Geteuid(), os.Getegid()) // others in that namespace
-	if err := unix.Mount("tess", target, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
+	if err := unix.Mount("tess", k.Root+jobRoot+"/in/"+FuseFolder, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err != nil {
 		return fmt.Errorf("mount FUSE: %w", err)
 	}
 	k.handed = append(k.handed, os.NewFile(uintptr(fd), fuseDevice))
 	return nil
+}
+
+// ClearInputs empties Inputs, but for the named entries.
+func (c *Sandbox) ClearInputs(except ...string) error {
+	entries, err := os.ReadDir(c.Inputs())
+	for _, entry := range entries {
+		if err == nil && !slices.Contains(except, entry.Name()) && (entry.Name() != FuseFolder || !c.tenant.Fuse) {
+			err = RemoveAll(c.Inputs() + "/" + entry.Name())
+		}
+	}
+	return err
 }
 
 // ServeFuse returns the server of a ready sandbox's FUSE mount. Only the first call has start make it.

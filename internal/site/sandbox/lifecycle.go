@@ -231,7 +231,11 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 
 // makeDirs creates the sandbox's own directories and adds them to plan.
 func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
-	for _, dir := range []string{c.dir, c.dir + "/root", c.Inputs()} {
+	dirs := []string{c.dir, c.dir + "/root", c.Inputs()}
+	if c.tenant.Fuse {
+		dirs = append(dirs, c.Inputs()+"/"+FuseFolder)
+	}
+	for _, dir := range dirs {
 		if err := MkdirAll(dir); err != nil {
 			return nil, err
 		}

@@ -97,7 +97,7 @@ func (h *Host) take(t Tenant, host []mount) *Sandbox {
 // Release empties the sandbox and keeps it briefly for its tenant's next job.
 func (h *Host) Release(c *Sandbox) {
 	lacking := c.seen().Has(trace.FileFailed) // which may be of a file that a new sandbox would show
-	reusable := !c.broken && !lacking && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
+	reusable := !c.broken && !lacking && c.Clear() == nil && c.ClearInputs() == nil
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse--

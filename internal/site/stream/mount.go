@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -33,7 +32,6 @@ type Mount struct {
 	root    *fs.Inode
 	pending func(thread uint32) []syscall.Signal
 	direct  bool // files that bypass the kernel's cache can be mapped, as since Linux 6.6
-	serial  atomic.Uint64
 }
 
 // NewMount serves a mounted FUSE device, which the caller may then close. pending lists the signals that wait for a reader's thread.
@@ -47,7 +45,7 @@ func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, map
 	if err != nil {
 		return nil, fmt.Errorf("serve streamed files: %w", err)
 	}
-	m, forever := &Mount{root: &fs.Inode{}, pending: pending}, 1000*time.Hour // no name is used twice
+	m, forever := &Mount{root: &fs.Inode{}, pending: pending}, 1000*time.Hour
 	opts := &fs.Options{EntryTimeout: &forever, AttrTimeout: &forever, MountOptions: fuse.MountOptions{
 		MaxWrite: extentBytes, MaxReadAhead: mappedAhead, ExtraCapabilities: mapsDirect,
 		SyncRead:      true, // or a read of pages would be nobody's, and hear of no signal
@@ -62,17 +60,21 @@ func newMount(device *os.File, pending func(thread uint32) []syscall.Signal, map
 	return m, nil
 }
 
-// Show makes a folder that holds the session's i-th input under its own name, until hide is called.
-func (m *Mount) Show(s *Session, i int) (folder string, hide func()) {
-	ctx, folder := context.Background(), strconv.FormatUint(m.serial.Add(1), 10)
+// Show makes a folder that holds the session's i-th input under its own name.
+func (m *Mount) Show(folder string, s *Session, i int) {
+	ctx := context.Background()
 	dir := m.root.NewPersistentInode(ctx, &fs.Inode{}, fs.StableAttr{Mode: unix.S_IFDIR})
 	node := m.root.NewPersistentInode(ctx, &file{mount: m, session: s, input: s.inputs[i], made: time.Now()}, fs.StableAttr{})
 	dir.AddChild(path.Base("/"+s.inputs[i].GetFile().GetPath()), node, false)
 	m.root.AddChild(folder, dir, false)
-	return folder, func() {
-		m.root.RmChild(folder)
-		dir.RmAllChildren()
-	}
+}
+
+// Hide removes a folder. Its file can still be read where it is open, for as long as its session lasts.
+func (m *Mount) Hide(folder string) {
+	dir := m.root.GetChild(folder)
+	m.root.RmChild(folder)
+	dir.RmAllChildren()
+	_ = m.root.NotifyEntry(folder) // the kernel may not know the name, or the mount have gone
 }
 
 // Expect says that the program, from now on, is to open the inputs from one up to another as files.

@@ -45,7 +45,7 @@ func onEachKernel(t *testing.T, size int, slack time.Duration, test func(*mounte
 				return newMount(device, b.box.Pending, []uint64{fuse.CAP_DIRECT_IO_ALLOW_MMAP, 0}[i%2])
 			})
 			b.must(err)
-			mount.Show(b.Session, 0)
+			mount.Show("1", b.Session, 0)
 			b.Expect(0, 1)
 			test(b)
 		})
@@ -65,7 +65,7 @@ func (b *mountedBench) prints(script, want string) {
 		b.t.Skip("needs /usr/bin/python3")
 	}
 	var out strings.Builder
-	path := filepath.Join(b.box.Inside(b.box.Inputs()), sandbox.FuseFromInputs, "1", "a b%?.root")
+	path := filepath.Join(b.box.Inside(b.box.Inputs()), sandbox.FuseFolder, "1", "a b%?.root")
 	result, err := b.box.Run(b.t.Context(), sandbox.Command{Args: []string{"sh", "-c", script, path}, Env: []string{"PATH=/usr/bin:/bin"}, Stdout: &out, Stderr: b})
 	if got := strings.Join(strings.Fields(out.String()), " "); err != nil || result.ExitCode != 0 || got != want {
 		b.t.Errorf("%s: printed %q, want %q: %+v %v", script, got, want, result, err)

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, KeysView, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeAlias, TypedDict, Unpack
+from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from tess.command import Error, Unavailable, UsageError, run
 
@@ -155,7 +155,7 @@ class Options(Inputs, total=False):
     count: int
     each: Mapping[str, Iterable[object]]
     output: str | Sequence[str]
-    stream: bool
+    stream: bool | Literal["http", "root", "file"]
     whole_reads: bool
     columns: str | Sequence[str]
     slices: int

@@ -34,5 +34,8 @@ func (in *paths) path(i int) string {
 	if in.Plan.StaysUp() {
 		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
 	}
+	if in.Binding.GetProgram().StreamsFiles() {
+		folder = filepath.Join(sandbox.FuseFolder, folder)
+	}
 	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.Binding.GetInputs()[i].GetFile().GetPath()))
 }

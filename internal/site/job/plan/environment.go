@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 
@@ -24,6 +25,10 @@ func Environment(b *api.Binding) []string {
 	env := []string{"PATH=/usr/local/bin:/usr/bin:/bin"}
 	for _, name := range ThreadVariables() {
 		env = append(env, name+"="+cores)
+	}
+	if host, err := os.Hostname(); err == nil && b.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
+		// Or XRootD's client asks DNS for it at each start, and a lost answer holds the program up where the pilot cannot see that.
+		env = append(env, "XRDNET_IDENTITY="+host)
 	}
 	own := b.GetProgram().GetEnv()
 	for _, name := range slices.Sorted(maps.Keys(own)) {

@@ -1,8 +1,6 @@
 package stayup
 
 import (
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -31,16 +29,7 @@ type Parking struct {
 
 // ReadyForAnother reports whether the program can serve another attempt, and then removes the inputs of the last.
 func (r *Resident) ReadyForAnother() bool {
-	if !r.Up() || !r.waiting || r.Box.Signalled() {
-		return false
-	}
-	inputs, err := os.ReadDir(r.Box.Inputs())
-	for _, input := range inputs {
-		if input.Name() != pipesDir && err == nil {
-			err = os.RemoveAll(filepath.Join(r.Box.Inputs(), input.Name()))
-		}
-	}
-	return err == nil
+	return r.Up() && r.waiting && !r.Box.Signalled() && r.Box.ClearInputs(pipesDir) == nil
 }
 
 // Add keeps a resident for a short while.
