@@ -56,6 +56,10 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		b.Program.Outputs, b.Program.Env = []string{"out"}, map[string]string{"MINE": "$kept"}
 		m.run(b).gives(map[string]string{"out": "inside\ndata\nsent\nshared\n", "stdout": "yes $kept 3 /job/home /job/tmp $x `y`\nsealed\n"})
 
+		b = streaming(shell(`cat "$1"`, "{input}"), api.StreamAs_STREAM_AS_FILE, m.input("a", "streamed"))
+		b.Image = image
+		m.run(b).gives(map[string]string{"stdout": "streamed"})
+
 		for _, env := range []map[string]string{nil, {"PATH": "/bin"}} {
 			b = shell("")
 			b.Image, b.Bundle = image, m.bundle(map[string]string{"run.sh": "#!/bin/sh\necho $THEIRS $OMP_NUM_THREADS ${LD_LIBRARY_PATH%%:*} ${PATH%%:*}"})
