@@ -18,18 +18,19 @@ import (
 const (
 	sawRacerWin  = "racer won a whole job"
 	sawStepsWin  = "racer won a job's last step"
+	sawSaveWin   = "racer won from a program's save"
 	sawRacerLose = "racer lost"
 	sawRaceTold  = "race explained"
 )
 
 func checkRaces(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
-	var stories []func(*physicist)
+	stories := []func(*physicist){(*physicist).crawls}
 	for i := range 4 {
 		stories = append(stories, func(u *physicist) { u.straggles(1+i%2*2, i > 1) })
 	}
 	shape := trialShape()
 	shape.Slots = 12
-	sights := []string{sawRacerWin, sawStepsWin, sawRacerLose, sawRaceTold}
+	sights := []string{sawRacerWin, sawStepsWin, sawSaveWin, sawRacerLose, sawRaceTold}
 	trial{grid: gridtest.Start(t, shape), stories: stories, sights: sights}.run(t, harm)
 }
 
@@ -88,10 +89,34 @@ func (u *physicist) straggles(steps int, meddles bool) {
 			lines = "begin\n" + lines + "end\n"
 		}
 		want[fmt.Sprint(i, "/o")] = lines
-		u.noteRaces(task, job, steps)
+		u.noteRaces(task, job, []string{sawRacerWin, sawStepsWin}[min(steps-1, 1)])
 	}
 	u.compare(task, maps.Clone(got), want)
 	u.results[task] = want
+}
+
+// crawls: a program that saves, and is slow in every other attempt, counts each number once, though a racer goes on from its saves.
+func (u *physicist) crawls() {
+	const jobs, numbers = 8, 60
+	u.Write(u.Work, "count.sh", fmt.Appendf(nil, `trap stop=1 TERM; mkdir -p state; touch state/done
+i=$(wc -l <state/done)
+while [ $i -lt %d ]; do
+	case $TESS_JOB.$((TESS_ATTEMPT %% 2)) in 0.1) sleep 0.4 & wait $!;; esac
+	echo $i; echo $i >>state/done; i=$((i+1))
+	[ -n "$stop" ] && exit 85
+done
+cp state/done o`, numbers))
+	task := u.start("submit", "--count", fmt.Sprint(jobs), "--send", "count.sh", "--output", "o", "--checkpoint", "state", "--save-every", "3s", "--", "sh", "count.sh")
+	u.finish(task)
+	want := map[string]string{}
+	for i, job := range u.jobs(task) {
+		for n := range numbers {
+			want[fmt.Sprint(i, "/o")] += fmt.Sprintln(n)
+		}
+		want[fmt.Sprint(i, "/stdout")] = want[fmt.Sprint(i, "/o")]
+		u.noteRaces(task, job, sawSaveWin)
+	}
+	u.expect(task, want)
 }
 
 // awaitRace returns the last of a task's jobs that are being raced, as soon as any is, or nothing if the task ends first.
@@ -124,16 +149,14 @@ func (u *physicist) meddleWithRace(task, raced string) {
 	}
 }
 
-func (u *physicist) noteRaces(task string, job *api.Job, steps int) {
+func (u *physicist) noteRaces(task string, job *api.Job, win string) {
 	for _, a := range job.GetAttempts() {
 		switch won := a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED || a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE; {
 		case a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED:
 			u.failf("job %s.%d has committed, and an attempt still runs: %v", task, job.GetJob(), job.GetAttempts())
 		case a.GetRaces() == 0:
-		case won && steps > 1:
-			u.record.see(sawStepsWin)
 		case won:
-			u.record.see(sawRacerWin)
+			u.record.see(win)
 		case a.GetOutlived():
 			u.record.see(sawRacerLose)
 		}

@@ -1,9 +1,11 @@
 package virtual
 
 import (
+	"math"
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
 )
@@ -27,10 +29,8 @@ func (r referee) remedy() {
 	for _, race := range all.Races {
 		raced := r.attempts[race.Of]
 		u := raced.job
-		if u.Divisible() {
-			if saved := raced.steps.begin(int(u.end) - 1); saved > raced.from {
-				u.saved, u.savedIn = saved, raced.pilot.region.name
-			}
+		if saved := r.lastSave(raced); saved > raced.from {
+			u.saved, u.savedIn = saved, raced.pilot.region.name
 		}
 		u.id, u.raced = race.ID, u.raced+1
 		r.races.Started++
@@ -61,12 +61,33 @@ func (r referee) rival(id schedule.AttemptID) (schedule.Job, bool) {
 	spec := r.spec(a.job)
 	spec.ID.Attempt++
 	if a.job.Divisible() {
-		spec.Next = spec.End - 1
+		spec.Next = uint32(a.steps.at(r.lastSave(a)))
 	}
-	return spec, true
+	return spec, spec.Next < spec.End
 }
 
-// ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or was the last to be live.
+// lastSave is how much of its job's compute is behind a's newest save.
+func (r referee) lastSave(a *attempt) float64 {
+	done := a.reached(r.now)
+	switch interval := r.CheckpointIntervalS * a.pace; {
+	case a.racer:
+	case a.job.Divisible():
+		return max(a.from, a.steps.begin(a.steps.at(done)))
+	case a.job.Checkpoints && a.job.Tag != scenario.TagFails:
+		return a.from + math.Floor((done-a.from)/interval)*interval
+	}
+	return a.from
+}
+
+// forgoesSaves reports whether a would save if it were no racer.
+func (a *attempt) forgoesSaves() bool {
+	if u := a.job; u.Divisible() {
+		return a.racer && a.steps.at(a.from)+1 < int(u.end)
+	}
+	return a.racer && a.job.Checkpoints
+}
+
+// ends takes the end of a, and reports whether that decides what becomes of its unit: it has finished first, or no other can go on without it.
 func (r referee) ends(a *attempt, finished bool) bool {
 	u := a.job
 	i := slices.Index(u.live, a)
@@ -74,14 +95,14 @@ func (r referee) ends(a *attempt, finished bool) bool {
 		return false
 	}
 	u.live = slices.Delete(u.live, i, i+1)
-	if !finished {
-		return len(u.live) == 0
+	if !finished && slices.ContainsFunc(u.live, func(other *attempt) bool { return !other.forgoesSaves() }) {
+		return false
 	}
 	for _, loser := range u.live {
 		r.kill(loser)
 		r.sched.End(loser.id, nil)
 	}
-	if u.live = nil; a.racer {
+	if u.live = nil; a.racer && finished {
 		r.races.Won++
 	}
 	return true

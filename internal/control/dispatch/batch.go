@@ -93,7 +93,8 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 		a.end, bound.EndStep, bound.Steps = b.End, b.End, b.Steps
 	}
 	if a.race(raced); raced != nil {
-		bound.Races, bound.RacesFrom = raced.id.Attempt, raced.usage.GetNextStep()
+		a.racesFrom = max(raced.usage.GetNextStep(), raced.id.Piece)
+		bound.Races, bound.RacesFrom = raced.id.Attempt, a.racesFrom
 	}
 	r.log(&queue.Op{Bind: &queue.Run{
 		Attempt:     bound,
@@ -124,6 +125,9 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	a.ending = true
 	r.withdrawOffer(a)
 	report := op.GetReport()
+	if !queue.Finished(report.GetOutcome()) {
+		races{r}.stopDependant(a)
+	}
 	if r.logTrim(a, report.GetUsage()) {
 		r.sched.Trimmed(a.id, a.end)
 	}

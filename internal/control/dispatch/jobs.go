@@ -26,6 +26,7 @@ type attempt struct {
 	returned   bool      // its job may have gone back to where it failed, because better machines were busy
 	displaced  bool      // it is to save and leave
 	moved      bool      // and that because it would end sooner elsewhere
+	racesFrom  uint32    // as in api.Attempt
 	rival      *attempt  // that it races, or that races it
 	seen       bool      // its pilot has listed it
 	listed     bool      // in the pilot's newest request
@@ -81,6 +82,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
 		a.race(r.attempts[schedule.AttemptID{JobID: id.JobID, Attempt: at.GetRaces()}])
+		a.racesFrom = at.GetRacesFrom()
 		a.returned = true // only that leader knew
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.pins.inherited[p.region] = append(r.pins.inherited[p.region], id)

@@ -127,8 +127,10 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 	if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
 		return
 	}
-	if a.outlived() { // its job has been bound elsewhere already
-		r.giveUp(a)
+	if a.rival != nil { // its job has been bound elsewhere already. If that attempt is ending, the next call finds a alone.
+		if (races{r}).stopDependant(a); !a.rival.ending {
+			r.giveUp(a)
+		}
 		return
 	}
 	j := r.job(a.id.JobID)

@@ -53,5 +53,11 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// outlived reports whether another attempt of a's steps would go on if a were ended.
-func (a *attempt) outlived() bool { return a.rival != nil && !a.rival.ending }
+// stopDependant is for an attempt that will not finish. A racer makes no saves, so it goes on alone only if it had none to make.
+// Otherwise a reclaim could cost its job more than one, and the job does better to resume from a's last.
+func (r races) stopDependant(a *attempt) {
+	racer := a.rival
+	if racer != nil && racer.id.Attempt > a.id.Attempt && (a.task.Checkpoints || racer.racesFrom+1 < min(racer.end, r.steps(racer))) {
+		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, since it makes no saves of its own")
+	}
+}

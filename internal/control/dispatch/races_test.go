@@ -19,9 +19,11 @@ type straggler struct {
 
 const raceLease = time.Second
 
-func straggle(g *grid) straggler {
+func straggle(g *grid) straggler { return straggleIn(g, 2) }
+
+func straggleIn(g *grid, steps uint32) straggler {
 	s := straggler{grid: g, slow: g.pilot("slow")}
-	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}, Slices: 2}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
+	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}, Slices: steps}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
 	s.task = g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
@@ -42,6 +44,7 @@ func straggle(g *grid) straggler {
 
 func (s straggler) hanging() *api.SyncRequest {
 	req := holding(s.first)
+	req.Held[0].TrimmedTo = 2                                                        // if it is asked, it can give up nothing
 	req.Held[0].Usage = &api.Usage{NextStep: 1, Saves: 1, SavedS: 0.05, WallS: 1000} // it never waits for input
 	return req
 }
@@ -98,6 +101,15 @@ func TestARacerTakesOverFromASilentPilot(t *testing.T) {
 	})
 	fast.succeed(b, "a", "b")
 	s.expectCommitted(s.task, 2)
+}
+
+func TestARacerThatWouldGoUnsavedEndsWithItsRival(t *testing.T) {
+	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
+	fast, b := s.race()
+	next := fast.until("the job is bound again", holding(b), func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
+	if next.Race != nil || next.Tries != 0 || len(next.Resume) != 1 || next.Resume[0].Attempt != 1 {
+		t.Fatalf("after %v, the binding is %v", s.runs(), next)
+	}
 }
 
 func TestRelease06NeitherLogsNorRunsARacer(t *testing.T) {

@@ -23,6 +23,9 @@ func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) 
 
 // Apply implements api.AdminHandler.
 func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyResponse, error) {
+	if len(req.GetLayout().GetBudgets()) > 0 && !s.Known(queue.Nights) { // an older leader would let the factories pass it
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a shared budget needs every matchmaker to be of release 0.7 or later: upgrade them first"))
+	}
 	resp := new(api.ApplyResponse)
 	_, err := s.change(ctx, func(s *State) error {
 		if req.DryRun {

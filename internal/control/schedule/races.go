@@ -53,7 +53,7 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 func (s *Scheduler) race(v *state.Run, spec Job) []Race {
 	var p *state.Pilot
 	j := s.boundJob(v.Job.Task.Task, spec, func(j *state.Job) {
-		j.Need.Time, j.Need.Life = max(j.Need.Time, float64(j.Length)), s.matcher.LifeOfRacer(v.Job)
+		j.Need.Time, j.Need.Life = max(j.Need.Time, s.state.Prospect(v).Again), s.matcher.LifeOfRacer(v.Job)
 		if p = s.steward.Host(v, j); p != nil {
 			j.RanIn = p.Shape.Region
 			s.stager.Started(j, j.RanIn)

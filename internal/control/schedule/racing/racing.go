@@ -23,7 +23,7 @@ type Remedy int
 const (
 	None Remedy = iota
 	Move        // it saves, leaves, and is bound again
-	Race        // it has no save ahead, so a second attempt starts beside it
+	Race        // a second attempt starts beside it, from its last save
 )
 
 const (
@@ -37,22 +37,25 @@ const (
 func (s *Steward) Judge(v *state.Run) Remedy {
 	j := v.Job
 	moves := v.Movable && !j.Divisible() && j.Preempted < mostMoves
-	races := (!j.Saves && v.Step == j.Next || j.Task.Saving.ByStep && v.Step+1 == j.End) && !j.Merge() && s.Now >= v.RaceAfter
+	races := (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter
 	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() || s.Now-v.Started < s.Config.Lease {
 		return None
 	}
 	p := s.Prospect(v)
 	switch {
 	case p.Left < s.Weights.Straggler*s.Remaining():
-	case moves:
-		p.Left, p.Waits = p.Left-p.Waits-p.Overdue, 0
-		if s.Slow(v.Pilot) && s.pays(p, p.Work) && s.HasBetter(j, v.Pilot.Shape.Region) && j.Streamed == nil || s.hostFor(v, j, p, p.Work, true) != nil {
-			return Move
-		}
-	case s.hostFor(v, j, p, p.Again, false) != nil:
+	case moves && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
+		return Move
+	case races && s.hostFor(v, j, p, p.Again, false) != nil:
 		return Race
 	}
 	return None
+}
+
+// movePays reports whether v, with so much work left, would find a better machine in its region: soon if its own is slow, or else now.
+func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
+	j := v.Job
+	return s.Slow(v.Pilot) && s.pays(p, work) && j.Streamed == nil && s.HasBetter(j, v.Pilot.Shape.Region) || s.hostFor(v, j, p, work, true) != nil
 }
 
 // Host returns the idle pilot on which j would beat v, which runs the same steps, if there is one.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -176,7 +177,7 @@ type Prospect struct {
 	Waits   float64 // of that, for its inputs
 	Overdue float64 // of that, only because it has already taken longer than anything explains
 	Work    float64 // what an average machine would need from where it has got to
-	Again   float64 // and from the start of its attempt or of its step
+	Again   float64 // and from its last save
 }
 
 // Prospect works out v's. A wait or an overrun is expected to last as long again.
@@ -187,18 +188,21 @@ func (s *Grid) Prospect(v *Run) Prospect {
 		part, computed, done = j.Part(min(v.Step, j.End-1), j.End), max(computed-v.stepAt, 0), 0
 	}
 	length := s.Forecast.Length(times, j.Features) * float64(j.Share) * part
+	taken := done + computed*speed
 	if v.Movable { // a move costs next to nothing, so a mere overrun is held against its machine
 		speed = min(speed, length*math.Exp(math.Sqrt(s.Forecast.Variance(times)))/computed)
 	}
-	done += computed * speed
 	longest := Never
-	if len(j.Task.finished) >= peers && done > s.Config.Lease {
+	if len(j.Task.finished) >= peers && taken > s.Config.Lease {
 		median, deviation := j.Task.finished.middle()
 		longest = median * j.unit() * part * max(overdue, math.Exp(3*deviation))
 	} else if times.Finished >= peers-1 && len(j.Task.finished) < times.Finished { // a new leader has only their mean
 		longest = overdue * length
 	}
-	p := Prospect{Work: forecast.Left(length, done), Again: min(length, longest), Overdue: max(done-longest, 0)}
+	p := Prospect{Work: forecast.Left(length, done+computed*speed), Again: min(length, longest), Overdue: max(taken-longest, 0)}
+	if j.Saves && !j.Task.Saving.ByStep {
+		p.Again = min(p.Again, p.Work+cmp.Or(j.Task.Saving.Every, s.Config.Interval, 5*s.Config.Lease))
+	}
 	p.Waits = min(p.Work/speed*v.Stalling/max(1-v.Stalling, 1e-3), v.Stalled)
 	p.Left = p.Work/speed + p.Waits + p.Overdue
 	return p
