@@ -188,17 +188,19 @@ func describeAttempts(out *table, task uint64, jobs []client.Job) {
 			}
 			out.row(target{task, job.GetJob(), true}, i+1, cmp.Or(a.Piece(), "all"), outcome, exit, a.GetHost(), a.GetSite(), a.GetRegion(),
 				humanTime(a.GetStartedMs()), humanSeconds(used.GetWallS()), humanSeconds(used.GetCpuS()),
-				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), remark(a))
+				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), remark(a, job.GetAttempts()[:i]))
 		}
 	}
 }
 
 // remark says why an attempt was started, if it was a race, and why it ended.
-func remark(a *api.Attempt) string {
-	if a.GetRaces() == 0 {
-		return a.GetReason()
+func remark(a *api.Attempt, earlier []*api.Attempt) string {
+	for row, raced := range slices.Backward(earlier) {
+		if id := raced.GetId(); id.GetAttempt() == a.GetRaces() && id.GetPiece() == a.GetId().GetPiece() {
+			return strings.TrimSuffix(fmt.Sprintf("raced attempt %d; %s", row+1, a.GetReason()), "; ")
+		}
 	}
-	return strings.TrimSuffix(fmt.Sprintf("raced attempt %d; %s", a.GetRaces(), a.GetReason()), "; ")
+	return a.GetReason()
 }
 
 func newWhyCommand() *cobra.Command {

@@ -1,7 +1,9 @@
 package dispatch_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -15,9 +17,11 @@ type straggler struct {
 	slow  *pilot
 	first *api.Binding
 	task  uint64
+	// fallSilent ends the requests by which its pilot keeps its lease, whatever else the test is doing.
+	fallSilent func()
 }
 
-const raceLease = time.Second
+const raceLease = 2 * time.Second
 
 func straggle(g *grid) straggler { return straggleIn(g, 2) }
 
@@ -28,9 +32,18 @@ func straggleIn(g *grid, steps uint32) straggler {
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
 	s.first = s.slow.take()
+	ctx, cancel := context.WithCancel(g.t.Context())
+	var renewing sync.WaitGroup
+	s.fallSilent = func() { cancel(); renewing.Wait() }
+	g.t.Cleanup(s.fallSilent)
+	renewing.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			_, _ = s.slow.client.Sync(g.t.Context(), s.slow.request(s.hanging()))
+		}
+	})
 	helper := g.pilot("helper")                     // on the same host, so never a racer
 	for done := map[uint32]bool{}; len(done) < 8; { // the last ones would be cut
-		b := helper.takeFrom(s.slow, s.hanging(), 30*time.Second)
+		b := helper.take()
 		req := helper.success(b, "a", "b")
 		req.Reports[0].Usage.WallS, done[b.Id.Job] = 0.1, true
 		helper.until("it commits", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
@@ -54,7 +67,7 @@ func (s straggler) runs() []*queue.Run { return s.job(s.task).Earlier }
 func (s straggler) race() (*pilot, *api.Binding) {
 	s.t.Helper()
 	p := s.pilotAt("s1", "fast")
-	b := p.takeFrom(s.slow, s.hanging(), 30*time.Second)
+	b := p.take()
 	if b.GetRace().GetFromStep() != 1 || len(b.Resume) != 1 || b.Resume[0].Attempt != 1 {
 		s.t.Fatalf("the racer's binding is %v", b)
 	}
@@ -67,6 +80,7 @@ func TestARaceOutlivesItsLeaderAndItsLoserIsStopped(t *testing.T) {
 	s.depose()
 	s.elect()
 	fast.succeed(b, "a", "b")
+	s.fallSilent()
 	s.slow.until("the loser is stopped", s.hanging(), func(r *api.SyncResponse) bool { return len(r.Stop) > 0 })
 	if resp := s.slow.succeed(s.first, "a", "b"); len(resp.Committed) > 0 {
 		t.Error("the loser is told that it has won")
@@ -81,7 +95,6 @@ func TestARacerGivesWayToAWaitingJobUnderANewLeaderToo(t *testing.T) {
 	s.elect()
 	other := s.submitAs("bob", 1)
 	fast.until("it gets the waiting job", holding(b), func(r *api.SyncResponse) bool {
-		s.slow.sync(s.hanging())
 		return len(r.Bindings) > 0 && r.Bindings[0].Id.Task == other
 	})
 	if runs := s.runs(); !runs[0].Live() || runs[1].Attempt.Cause != api.Cause_CAUSE_OUTRUN {
@@ -91,8 +104,9 @@ func TestARacerGivesWayToAWaitingJobUnderANewLeaderToo(t *testing.T) {
 
 func TestARacerTakesOverFromASilentPilot(t *testing.T) {
 	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
-	fast, b := s.race()
 	idle := s.pilotAt("s2", "idle")
+	fast, b := s.race()
+	s.fallSilent()
 	fast.until("the first attempt is given up", holding(b), func(*api.SyncResponse) bool {
 		if got := idle.sync(nil).Bindings; len(got) > 0 {
 			t.Fatalf("a third pilot got %v", got[0].Id)
@@ -106,27 +120,37 @@ func TestARacerTakesOverFromASilentPilot(t *testing.T) {
 func TestARacerThatWouldGoUnsavedEndsWithItsRival(t *testing.T) {
 	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
 	fast, b := s.race()
+	s.fallSilent()
 	next := fast.until("the job is bound again", holding(b), func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
 	if next.Race != nil || next.Tries != 0 || len(next.Resume) != 1 || next.Resume[0].Attempt != 1 {
 		t.Fatalf("after %v, the binding is %v", s.runs(), next)
 	}
 }
 
-func TestRelease06NeitherLogsNorRunsARacer(t *testing.T) {
+// expectNoRace keeps p idle for longer than a race takes to begin, and then has it leave.
+func (s straggler) expectNoRace(p *pilot) {
+	s.t.Helper()
+	for end := time.Now().Add(8 * raceLease); time.Now().Before(end); {
+		if got := p.sync(nil).Bindings; len(got) > 0 {
+			s.t.Fatalf("%v was bound", got[0].Id)
+		}
+	}
+	p.sync(&api.SyncRequest{Leaving: true})
+}
+
+func TestNoRacerIsLoggedBesideAMemberOfRelease06(t *testing.T) {
 	g := start(t, &api.Settings{LeaseS: raceLease.Seconds()})
 	g.oldMember.Store(true)
 	s := straggle(g)
-	p := s.pilotAt("s2", "new")
-	if b := p.takeFrom(s.slow, s.hanging(), 8*raceLease); b != nil {
-		t.Fatalf("beside an old member, %v was bound", b.Id)
-	}
-	p.sync(&api.SyncRequest{Leaving: true})
-	p = s.pilotAt("s2", "old")
-	p.tags = slices.DeleteFunc(p.tags, func(tag string) bool { return tag == api.NightsTag })
-	p.sync(nil)
+	s.expectNoRace(s.pilotAt("s2", "idle"))
 	g.oldMember.Store(false)
-	if b := p.takeFrom(s.slow, s.hanging(), 6*raceLease); b != nil {
-		t.Fatalf("an old pilot got %v", b.Id)
-	}
+	s.race()
+}
+
+func TestAPilotOfRelease06RunsNoRacer(t *testing.T) {
+	s := straggle(start(t, &api.Settings{LeaseS: raceLease.Seconds()}))
+	old := s.pilotAt("s2", "old")
+	old.tags = slices.DeleteFunc(old.tags, func(tag string) bool { return tag == api.NightsTag })
+	s.expectNoRace(old)
 	s.race()
 }

@@ -50,7 +50,7 @@ func outrun(s *step, t *task, h *History, winner *api.Attempt) {
 		if loser.GetId().GetAttempt() == winner.GetRaces() {
 			used.SavedS = winner.GetUsage().GetSavedS()
 		}
-		reason := fmt.Sprintf("attempt %d, on %s, %s", number, winner.GetHost(), how)
+		reason := fmt.Sprintf("the attempt on %s at %s %s", winner.GetHost(), winner.GetSite(), how)
 		s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_OUTRUN, Reason: reason, Usage: used}).Outlived = true
 	}
 }
