@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"example.org/tess/api"
 )
 
@@ -20,11 +18,10 @@ func (c *Client) checkKeeping(ctx context.Context, k *api.Keeping) error {
 	if k == nil {
 		return nil
 	}
-	_, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{})
-	if connect.CodeOf(err) == connect.CodeUnimplemented {
-		return errors.New("this grid is too old to deliver outputs or let them expire")
+	if _, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{}); err != nil {
+		return fmt.Errorf("ask about delivery and expiry, which need a grid of release 0.7: %w", err)
 	}
-	return err
+	return nil
 }
 
 func undelivered(s *api.TaskStatus, deliveries ...*api.DeliveryStatus) error {
