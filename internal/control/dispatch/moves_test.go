@@ -35,7 +35,7 @@ func TestAJobThatIsCutOffAgainMovesOnlyToASiteThatCommits(t *testing.T) {
 	g.submit(1)
 	far.succeed(far.takeFrom(p, req, 30*time.Second), "a", "b")
 	g.submit(1)
-	other := far.takeFrom(p, req, 30*time.Second)
+	other := far.take() // before p is heard again, or its job could come first
 	idle := g.pilotAt("s2", "idle")
 	for range 60 {
 		far.sync(holding(other))

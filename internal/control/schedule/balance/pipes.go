@@ -60,6 +60,12 @@ func (r *Region) dues(kind Kind) (dues float64) {
 	return dues
 }
 
+// A job that takes an even share of a pipe whose Load is 1 pays fullPrice times the stiffness. The price goes with the Load to the power of steepness.
+const (
+	fullPrice = 0.1
+	steepness = 6
+)
+
 // chargePipes moves the pipes' prices by one pass. A price is next to nothing while the pipe has time to spare. It rises
 // steeply as the pipe would finish after the slots or, if all such pipes would, after those on average.
 func (p *Plan) chargePipes(s Shape, lead float64) {
@@ -82,7 +88,7 @@ func (p *Plan) chargePipes(s Shape, lead float64) {
 				continue
 			}
 			pipe.Load = (pipe.bytes + pipe.Owed) / pipe.Rate / horizon
-			price := 0.1 * s.Stiffness * max(r.Markets[AnyCore].Cores, 1) / pipe.Rate * math.Pow(min(max(pipe.Load, 0.2), 2), 6)
+			price := fullPrice * s.Stiffness * max(r.Markets[AnyCore].Cores, 1) / pipe.Rate * math.Pow(min(max(pipe.Load, 0.2), 2), steepness)
 			if pipe.price == 0 {
 				pipe.price = price
 			}

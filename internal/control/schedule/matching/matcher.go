@@ -11,39 +11,45 @@ import (
 // Matcher decides which job a free slot gets, and how much of it.
 type Matcher struct {
 	*state.Grid
-	stager *staging.Stager
+	stager  *staging.Stager
+	stirred [][state.Tiers]bool // by region, the boards that this Match has found changed
 }
 
 // New returns a matcher that binds only what a stager admits.
-func New(p *staging.Stager) *Matcher { return &Matcher{p.Grid, p} }
+func New(p *staging.Stager) *Matcher { return &Matcher{Grid: p.Grid, stager: p} }
 
 // Match calls bind for each job that a free pilot should start, and reports whether it should be called again at once.
 //
 // Every region is served at one tier before any is served at the next, so a job that is warm in one
 // region does not go to a free slot in another. Pilots whose network is full are served after all that.
 func (m *Matcher) Match(bind func(*state.Job, *state.Pilot)) (more bool) {
+	m.stirred = append(m.stirred[:0], make([][state.Tiers]bool, len(m.Regions))...)
 	for t := range state.Tiers {
 		for _, r := range m.Regions {
 			m.matchBoard(r, t, bind)
 		}
 	}
-	for _, r := range m.Regions {
-		for _, p := range r.Fresh {
+	for i, r := range m.Regions {
+		served := len(r.Fresh) // any that become fresh from here on have yet to see every tier
+		for t := range state.Tiers {
+			for _, p := range r.Fresh[:served] {
+				if p.Congested {
+					m.serve(p, t, bind)
+				}
+			}
+			if m.stirred[i][t] {
+				m.matchOffers(r, t, true, bind)
+			}
+		}
+		for _, p := range r.Fresh[:served] {
 			p.IsFresh = false
 			if !p.Gone && p.Free.Cores > 0 && p.Reserved == nil {
 				m.JoinOffer(p)
 			}
 		}
-		clear(r.Fresh)
-		r.Fresh = r.Fresh[:0]
+		r.Fresh = slices.Delete(r.Fresh, 0, served)
 	}
-	for _, r := range m.Regions {
-		for t := range state.Tiers {
-			m.matchOffers(r, t, true, bind)
-		}
-		more = more || len(r.Fresh) > 0 || slices.Contains(r.Stirred[:], true)
-	}
-	return more
+	return slices.ContainsFunc(m.Regions, func(r *state.Region) bool { return len(r.Fresh) > 0 || slices.Contains(r.Stirred[:], true) })
 }
 
 func (m *Matcher) matchBoard(r *state.Region, t state.Tier, bind func(*state.Job, *state.Pilot)) {
@@ -53,7 +59,7 @@ func (m *Matcher) matchBoard(r *state.Region, t state.Tier, bind func(*state.Job
 		}
 	}
 	if r.Stirred[t] {
-		r.Stirred[t] = false
+		r.Stirred[t], m.stirred[r.Index][t] = false, true
 		m.matchOffers(r, t, false, bind)
 	}
 }
@@ -142,9 +148,6 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	q.Free = p.Free
 	q.Free.Band = band
-	if j := m.rare(p, t, *q, first); j != nil {
-		return j
-	}
 	if j := m.overtake(r, t, q, first); j != nil {
 		return j
 	}

@@ -5,7 +5,8 @@ import (
 )
 
 // mix returns a job for p in place of first, if one suits its pipes better. Jobs that read or write much then run
-// beside those that compute much, all night, so that neither pipes nor cores stand idle. Only the work of those who have most is reordered.
+// beside those that compute much, all night, so that neither pipes nor cores stand idle.
+// Short tasks and favoured users give way only while a pipe is full, when they would hold the slot and wait.
 func (m *Matcher) mix(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
 	if !m.Planned() || t == state.UrgentTier || t > state.MobileTier || m.Pressure(first) > m.Weights.Critical {
 		return first
@@ -27,18 +28,4 @@ func (m *Matcher) mix(p *state.Pilot, t state.Tier, q state.Query, first *state.
 		}
 	}
 	return first
-}
-
-// rare returns a job that needs what p has and few others do, in place of first, which any machine can run.
-func (m *Matcher) rare(p *state.Pilot, t state.Tier, q state.Query, first *state.Job) *state.Job {
-	if !m.Planned() || t == state.UrgentTier || first.Rare() || !m.Sought(p) || p.Free.GPUs == 0 && m.Favoured(first.Task.Owner) {
-		return nil
-	}
-	q.Free.Tags &^= state.CommonBit
-	for ; t <= state.PartialTier; t++ {
-		if j := p.Shape.Region.Boards[t].First(&q); j != nil && !j.Outranked() {
-			return j
-		}
-	}
-	return nil
 }

@@ -158,8 +158,8 @@ func (m *Matcher) Review(j *state.Job) {
 	}
 	if !j.Saves || j.Task.Saving != (spec.Saving{}) {
 		j.Need.Life = m.lifeNeeded(j)
+		m.Label(j)
 	}
-	m.Label(j)
 	j.Need.Band = m.BandOf(j)
 	if j.Need != before {
 		m.Unreserve(j)
@@ -170,9 +170,6 @@ func (m *Matcher) Review(j *state.Job) {
 // Label sets the tags that j needs.
 func (m *Matcher) Label(j *state.Job) {
 	j.Need.Tags = j.Class.Bits
-	if !j.Rare() {
-		j.Need.Tags |= state.CommonBit
-	}
 	if m.Width(j) < 1.25 && j.Need.Life == 0 {
 		j.Need.Tags |= state.NarrowBit
 	}

@@ -55,7 +55,9 @@ func (p *Stager) Uploaded(r *state.Region, bytes int64) {
 
 // egress is the rate at which o can send; 0 is no known limit. A region sends only what its outputs leave.
 func (p *Stager) egress(o *state.Source) float64 {
-	if o.Region != nil {
+	if r := o.Region; r != nil && p.Leaving(r) > r.Top()*p.Length/2 {
+		return r.Top() / 100
+	} else if r != nil {
 		return max(o.Region.Top()-o.Region.Uploads, o.Region.Top()/100)
 	}
 	var sum float64

@@ -23,9 +23,6 @@ type Size struct {
 // NarrowBit marks jobs that fit any slot; an offer without it asks for a more demanding one. No tag hashes to it.
 const NarrowBit = 1 << 62
 
-// CommonBit likewise marks jobs that need no rare machine.
-const CommonBit = 1 << 63
-
 // PiecesTag is on every machine, and gives pieces classes of their own. Nights were no shorter without it (journal/steady-cores.md).
 const PiecesTag = "\x01pieces"
 

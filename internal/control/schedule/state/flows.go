@@ -51,11 +51,11 @@ type taskFlows struct {
 // gridFlows is what is known of all regions' flows together.
 type gridFlows struct {
 	thinnest    [balance.Flows]float64 // the least that a pipe has lately carried for each core behind it; 0 if none has a limit
-	faded       float64
-	lastStored  float64 // when the latest upload that has ended began
-	wrote, read float64 // by the first jobs of recent tasks
-	cut         []*Task // that have homes
-	drains      []float64
+	faded       float64                // when that was last let rise
+	lastStored  float64                // when the latest upload that has ended began
+	wrote, read float64                // by the first jobs of recent tasks
+	cut         []*Task                // that have homes
+	drains      []float64              // by region, while a job is judged
 }
 
 // IsPiece reports whether j leaves its steps' outputs for a merge.
@@ -74,10 +74,11 @@ func (s *Grid) outputOf(t *Task) float64 {
 	if size := t.Outputs.Size(); size > 0 {
 		return size
 	}
-	if t.Delivered { // which is a hint, while few have shown anything
-		return t.reads * (s.wrote + 0.1*4*t.reads) / (s.read + 4*t.reads + 1)
+	wrote, read := s.wrote, s.read+1
+	if t.Delivered { // which hints at large outputs, as four tasks that wrote a tenth would
+		wrote, read = wrote+4*t.reads/10, read+4*t.reads
 	}
-	return t.reads * s.wrote / (s.read + 1)
+	return t.reads * wrote / read
 }
 
 // flowsOf is the bytes that j is expected to move.

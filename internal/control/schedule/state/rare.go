@@ -93,16 +93,3 @@ func (j *Job) Kind() balance.Kind {
 	}
 	return kind
 }
-
-// Rare reports whether few machines can run j.
-func (j *Job) Rare() bool { return j.Class.rare != balance.AnyCore }
-
-// Sought reports whether p has to spare what few machines have, and jobs that need it will queue for much of the time that is left.
-func (s *Grid) Sought(p *Pilot) bool {
-	for k := balance.FirstRare; k < balance.Markets; k++ {
-		if y := &s.rarities[k]; y.load > 0.3 && y.units(p.Shape) > 0 && (!y.gpus || p.Free.GPUs > 0) {
-			return true
-		}
-	}
-	return false
-}

@@ -83,7 +83,7 @@ func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
 	}
 	sh := r.shapeByKey[key]
 	if sh == nil {
-		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags) | CommonBit, hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
+		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags), hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
 		r.shapeByKey[key] = sh
 		r.shapes = append(r.shapes, sh)
 		for _, c := range s.classList {

@@ -60,24 +60,36 @@ func (r *Region) owe(t *Task, bytes float64) {
 	}
 }
 
-// drainTime is how soon the output of j, if it ran in r, would have left. It is 0 if that is too small to matter, or need not leave.
-func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
-	out := s.wayOut(r)
-	if r == home || out.rate == 0 || home == nil && out.flow == balance.Delivered && !j.Task.Delivered || bytes*out.cores < out.rate*j.Work()*0.5 {
-		return 0
-	}
-	return out.wait() + bytes/out.rate
+// matters reports whether an output would take over half of what a pipe carries for j's cores meanwhile, or in two typical jobs' time.
+func (s *Grid) matters(j *Job, bytes, perCore float64) bool {
+	return perCore > 0 && bytes > perCore*min(j.Work(), 2*s.Length)/2
 }
 
-// JudgeWaysOut keeps j, which waits, out of the regions that its output would leave after all the other work is done, if another
-// could fetch its inputs and send its output in two thirds of the time. It reports whether those regions have changed.
+// wariness is how many times the usual size an output is feared to have, until one of its task has been seen.
+const wariness = 4
+
+// drainTime is how soon the output of j, if it ran in r, would have left. It is 0 if that is too small to matter, or need not leave.
+func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
+	out, t := s.wayOut(r), j.Task
+	if thin := out.rate*s.Capacity < s.rate*out.cores/2; thin && home == nil && t.Outputs.Size() == 0 {
+		t.blind = grown(t.blind, r) // they would all prove large together
+		bytes *= wariness * float64(1+t.blind[r.Index])
+	}
+	stays := r == home || home == nil && out.flow == balance.Delivered && !t.Delivered
+	if stays || !s.matters(j, bytes, out.rate/max(out.cores, 1)) {
+		return 0
+	}
+	return out.wait() + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
+}
+
+// JudgeWaysOut keeps j, which waits, out of the regions that its output would leave late, if another could fetch its
+// inputs and send its output in two thirds of the time. It reports whether those regions have changed.
 func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	bytes := s.outputOf(j.Task)
 	if !j.Merge() {
 		bytes *= float64(j.Share)
 	}
-	unknown := j.Task.Outputs.Size() == 0 && !j.IsPiece()
-	if !j.choked && (s.thinnest[balance.Written] == 0 || bytes < s.thinnest[balance.Written]*j.Work()*0.5) || !s.Planned() {
+	if !j.choked && !s.matters(j, bytes, s.thinnest[balance.Written]) || !s.Planned() {
 		return false
 	}
 	home, soonest := j.Task.homes.byJob[j.ID.Job], Never
@@ -86,26 +98,20 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	}
 	s.drains = s.drains[:0]
 	for i, r := range s.Regions {
-		stake := bytes
-		if unknown && r.outLimit*s.Capacity < s.rate*r.Capacity()/2 { // its task may be one of the few that write most
-			j.Task.blind = grown(j.Task.blind, r)
-			stake *= 3 * (1 + float64(j.Task.blind[i]))
-		}
-		s.drains = append(s.drains, s.drainTime(j, r, home, stake))
-		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || len(r.Caches) > 0 && !sp.Barred && len(r.Stalled) == 0) && s.hasPilotFor(j, r) {
+		s.drains = append(s.drains, s.drainTime(j, r, home, bytes))
+		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.hasPilotFor(j, r) {
 			soonest = min(soonest, s.drains[i]+float64(sp.Lack)/r.Rate())
 		}
 	}
 	j.choked = false
 	for i, drain := range s.drains {
-		late := 0.5 * s.Remaining()
-		if !s.Regions[i].Keeps { // it would be lost with its machine
-			late = min(late, 2*s.Length)
+		r, late := s.Regions[i], (s.Remaining()-float64(j.Length))/2
+		if !r.Keeps { // it would be lost with its machine
+			late = min(late, s.Length)
 		}
-		late = max(late, 0.5*s.Length, 1.5*soonest)
 		// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
-		sp, choked := &j.Spots[i], drain > late && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(s.Regions[i]).wait() > drain/2)
-		changed, sp.Choked, j.choked = changed || sp.Choked != choked, choked, j.choked || choked
+		choked := drain > max(late, s.Length/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
+		changed, j.Spots[i].Choked, j.choked = changed || j.Spots[i].Choked != choked, choked, j.choked || choked
 	}
 	return changed
 }
