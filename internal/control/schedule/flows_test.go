@@ -2,15 +2,17 @@ package schedule
 
 import (
 	"slices"
+	"strings"
 	"testing"
 )
 
 // uplinks plays jobs that compute for 2 s and then upload. Each pilot sends one output at a time, and a region's pilots share its way out.
 type uplinks struct {
 	*rig
-	regions map[uint64]string  // by pilot
-	rates   map[string]float64 // by region
-	outputs map[uint64]int64   // by task
+	regions  map[uint64]string  // by pilot
+	rates    map[string]float64 // by region, or for "REGION site", of some of its pilots
+	downFrom float64            // if set, no upload moves after this
+	outputs  map[uint64]int64   // by task
 
 	ended       map[uint64]float64 // when each task's last job committed
 	mostWaiting int                // outputs, after the first half minute
@@ -19,7 +21,7 @@ type uplinks struct {
 func newUplinks(t *testing.T, cfg Config, rates map[string]float64, regions ...string) *uplinks {
 	u := &uplinks{rig: newRig(t, cfg), regions: map[uint64]string{}, rates: rates, outputs: map[uint64]int64{}, ended: map[uint64]float64{}}
 	for _, region := range slices.Repeat(regions, 4) {
-		u.regions[u.join(Machine{Resources: Resources{Cores: 4}, Region: region})] = region
+		u.regions[u.join(Machine{Resources: Resources{Cores: 4}, Region: strings.TrimSuffix(region, " site")})] = region
 	}
 	return u
 }
@@ -52,6 +54,9 @@ func (u *uplinks) play(until float64) {
 				heads[a.Pilot] = a
 				senders[u.regions[a.Pilot]]++
 			}
+		}
+		if u.downFrom > 0 && now > u.downFrom {
+			clear(heads)
 		}
 		for pilot, a := range heads {
 			a.unsent -= step * u.rates[u.regions[pilot]] / senders[u.regions[pilot]]
@@ -87,6 +92,14 @@ func TestARegionWithASlowWayOutTakesOnlyWhatItCanSend(t *testing.T) {
 	}
 }
 
+func TestSlowPilotsHoardNothingAndDoNotHoldUpTheirRegion(t *testing.T) {
+	u := newUplinks(t, Config{}, map[string]float64{"a": 1e9, "a site": 5e5}, "a", "a site")
+	task := u.write(Task{User: "u"}, 500, 4e5)
+	if u.play(1000); u.ended[task] > 500/(8+1.25)+10 {
+		t.Errorf("it took %.0f s", u.ended[task])
+	}
+}
+
 func TestUploadsKeepToTheCapOfAFastLinkAndOtherJobsUseTheSlots(t *testing.T) {
 	u := newUplinks(t, Config{Links: map[string]float64{"a": 1e6}}, map[string]float64{"a": 1e9}, "a")
 	skim, plots := u.write(Task{User: "u"}, 250, 4e5), u.write(Task{User: "v"}, 400, 100)
@@ -97,7 +110,8 @@ func TestUploadsKeepToTheCapOfAFastLinkAndOtherJobsUseTheSlots(t *testing.T) {
 }
 
 func TestJobsGoOnStartingWhileNoUploadGetsThrough(t *testing.T) {
-	u := newUplinks(t, Config{}, nil, "a", "b")
+	u := newUplinks(t, Config{}, map[string]float64{"a": 1e9, "b": 1e9}, "a", "b")
+	u.downFrom = 5
 	u.write(Task{User: "u"}, 320, 4e5)
 	if u.play(25); len(u.waiting) > 0 {
 		t.Errorf("%d jobs wait beside idle slots", len(u.waiting))

@@ -12,37 +12,34 @@ func TestRareMachinesGoFirstToTheJobsThatNeedThemAndGetTheirInputs(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			g := newRig(t, Config{Links: links()})
-			g.hold("a", 1, 2, 3)
+			g.hold("a", 1, 2)
 			g.hold("b", 3)
 			one := c.needs
 			one.Cores = 1
 			g.join(Machine{Resources: one.Resources, Tags: one.Tags, Region: "a"})
-			g.join(Machine{Resources: Resources{Cores: 64}, Region: "a"})
+			g.join(Machine{Resources: Resources{Cores: 256}, Region: "a"})
+			large := g.join(Machine{Resources: c.has.Resources, Tags: c.has.Tags, Region: "b"})
 			rare := reading(1, 2)
 			rare.Needs = c.needs
-			g.Recall("u", 1e6)
 			task := g.submit(Task{User: "u"}, many(60, rare)...)
-			g.submit(Task{User: "u"}, many(50, reading(3))...)
+			g.RecallRuns(task, 1, 1000)
+			g.carry("b", 2) // though the first region has idle cores for them all
 			g.pass(2)
-			large := g.join(Machine{Resources: c.has.Resources, Tags: c.has.Tags, Region: "b"})
-			g.carry("b", 2)
+			g.RecallRuns(g.submit(Task{User: "u"}, many(30, reading(3))...), 1, 1000)
 			g.pass(2)
-			for round := range 2 { // first beside idle cores, and then beside a task that would come first
-				got := 0
-				for _, b := range g.running {
-					if b.Pilot == large {
-						g.End(b.ID, nil)
-						if b.ID.Task == task {
-							got++
-						}
-					}
+			for _, b := range g.running {
+				if b.Pilot == large {
+					g.End(b.ID, nil)
 				}
-				if got != c.want {
-					t.Fatalf("in round %d the large machine ran %d jobs that need it, want %d", round, got, c.want)
+			}
+			got := 0
+			for _, b := range g.match() {
+				if b.Pilot == large && b.ID.Task == task {
+					got++
 				}
-				g.running = nil
-				g.submit(Task{User: "u"}, many(40, reading(3))...)
-				g.pass(2)
+			}
+			if got != c.want {
+				t.Errorf("beside a shorter task, the large machine took %d jobs that need it, want %d", got, c.want)
 			}
 			g.audit()
 		})
