@@ -86,6 +86,7 @@ func (c *clouds) steer(m scenario.Move) scenario.Move {
 			return true
 		case m.Stops():
 			p.allowed, p.started = false, false
+			p.epoch++ // or it would come back at the end of a silence
 		case m.Action == scenario.Partition && m.Kind != scenario.KindPilot: // the bound counts a machine that is cut off
 			return true
 		}

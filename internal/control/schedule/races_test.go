@@ -98,3 +98,19 @@ func TestAStragglerThatSavesIsMovedOnce(t *testing.T) {
 		t.Fatal(all)
 	}
 }
+
+func TestARacerDoesNotUseUpItsOwnersLimit(t *testing.T) {
+	g := newUneven(t, 6)
+	_, others := g.fill(Job{})
+	for _, b := range others {
+		g.End(b.ID, nil)
+	}
+	g.state.Config.MaxRunning = 2
+	if all := g.remedies(300); len(all.Races) != 1 {
+		t.Fatal(all)
+	}
+	g.submit(Task{User: "ada"}, Job{Estimate: 100})
+	if all := g.remedies(5); len(all.Stops) != 1 || len(g.match()) != 1 {
+		t.Fatal(all)
+	}
+}

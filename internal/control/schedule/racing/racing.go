@@ -173,7 +173,7 @@ func (s *Steward) Faster(j *state.Job, p *state.Pilot) *state.Pilot {
 	return p
 }
 
-// Wanted reports whether a waiting job could start on the pilot of v, a racer, if it had no racers.
+// Wanted reports whether a waiting job could start on the pilot of v, a racer, if it had no racers, or anywhere if v did not count toward its owner's limit.
 func (s *Steward) Wanted(v *state.Run) bool {
 	p := v.Pilot
 	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: func(j *state.Job) bool { return s.matcher.Takes(p, j) }}
@@ -188,5 +188,6 @@ func (s *Steward) Wanted(v *state.Run) bool {
 			return true
 		}
 	}
-	return p.Reserved != nil
+	u := v.Job.Task.Owner
+	return p.Reserved != nil || u.Capped && u.Waiting > 1e-3
 }
