@@ -19,6 +19,12 @@ var (
 	errGrown        = errors.New("the machine has more to lend")
 )
 
+// A request lists every attempt, so the more there are, the more of their news should share one.
+const (
+	newsGapPerAttempt = 100 * time.Microsecond
+	longestNewsGap    = 3 * time.Millisecond
+)
+
 // loop is the pilot's state. Only run's goroutine touches it, except the channels.
 type loop struct {
 	*Pilot
@@ -39,6 +45,7 @@ type loop struct {
 	failures   int    // in a row
 	overdue    bool   // the last failure was only a late answer, which has been waited for enough
 	renewing   bool
+	nextNews   time.Time // before which a change waits for others
 	heard      time.Time // from a leader
 	busy       time.Time // when it last held anything
 	computed   time.Time // when a job was last seen computing
@@ -83,6 +90,7 @@ func (l *loop) serve(ctx context.Context) error {
 		case <-notice:
 			notice = nil
 		case <-l.changed:
+			time.Sleep(time.Until(l.nextNews))
 		case err := <-l.renewals:
 			l.renewing, ask = false, err == nil
 			if errors.Is(err, errMoved) {
@@ -117,7 +125,7 @@ func (l *loop) ask(ctx context.Context) {
 	case <-l.changed: // this request says it all
 	default:
 	}
-	l.seq++
+	l.seq, l.nextNews = l.seq+1, time.Now().Add(min(time.Duration(len(l.slots))*newsGapPerAttempt, longestNewsGap))
 	lease := l.uplink.lease()
 	req := &api.SyncRequest{
 		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(),
