@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -54,6 +55,13 @@ type launch struct {
 type link struct {
 	file *os.File
 	raw  syscall.RawConn
+
+	// Each way has one stream of gob, since a new one describes and compiles its types again.
+	sending  sync.Mutex
+	outgoing bytes.Buffer
+	encoder  *gob.Encoder
+	incoming bytes.Reader
+	decoder  *gob.Decoder
 }
 
 func newLink() (*link, *os.File, error) {
@@ -75,7 +83,9 @@ func openLink(fd int) (*link, error) {
 	}
 	file := os.NewFile(uintptr(fd), "link")
 	raw, err := file.SyscallConn()
-	return &link{file, raw}, err
+	l := &link{file: file, raw: raw}
+	l.encoder, l.decoder = gob.NewEncoder(&l.outgoing), gob.NewDecoder(&l.incoming)
+	return l, err
 }
 
 func (l *link) close() { _ = l.file.Close() }
@@ -92,8 +102,11 @@ func retrying(wait func(func(uintptr) bool) error, call func(fd int) error) (err
 }
 
 func (l *link) send(message any, files ...*os.File) error {
-	var body bytes.Buffer
-	err := gob.NewEncoder(&body).Encode(message)
+	l.sending.Lock()
+	defer l.sending.Unlock()
+	body := &l.outgoing
+	body.Reset()
+	err := l.encoder.Encode(message)
 	if err != nil {
 		return err
 	}
@@ -143,5 +156,6 @@ func (l *link) receive(message any) (fds []int, err error) {
 	if _, err := io.ReadFull(l.file, body); err != nil {
 		return nil, err
 	}
-	return fds, gob.NewDecoder(bytes.NewReader(body)).Decode(message)
+	l.incoming.Reset(body)
+	return fds, l.decoder.Decode(message)
 }
