@@ -25,6 +25,16 @@ func (s *Scheduler) Storing(id AttemptID, bytes int64) {
 	if v := s.runs[id]; v != nil {
 		s.Release(id)
 		s.storing(v, bytes)
+		s.freeDisk(v, bytes)
+	}
+}
+
+// freeDisk gives back all of v's disk but its output's. One with steps or saves keeps those too, until it ends.
+func (s *Scheduler) freeDisk(v *state.Run, output int64) {
+	if j := v.Job; v.Freed == 0 && output > 0 && output < j.Need.Disk && j.All <= 1 && !j.Saves {
+		v.Freed = j.Need.Disk - output
+		v.Pilot.Free.Disk += v.Freed
+		s.state.Refresh(v.Pilot)
 	}
 }
 

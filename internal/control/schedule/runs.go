@@ -207,7 +207,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	}
 	s.settleOutput(r, finished)
 	s.state.Count(j, -1)
-	r.Pilot.Free.Disk += j.Need.Disk
+	r.Pilot.Free.Disk += j.Need.Disk - r.Freed
 	s.state.Charge(j.Task.Owner, -1, 0)
 	s.state.Refresh(r.Pilot)
 	if j.RanIn != nil {
