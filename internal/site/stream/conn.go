@@ -23,7 +23,7 @@ import (
 type listener struct{ *net.TCPListener }
 
 func (l listener) Accept() (net.Conn, error) {
-	tcp, err := l.AcceptTCP()
+	tcp, err := accept(l.TCPListener)
 	if err != nil {
 		return nil, err
 	}

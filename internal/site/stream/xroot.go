@@ -44,7 +44,7 @@ func (s *Session) ServeRoot() error {
 	s.prefix = "root://tess-job@" + tcp.Addr().String() + "//" + s.secret
 	go func() {
 		for ctx.Err() == nil {
-			if conn, err := tcp.Accept(); err == nil {
+			if conn, err := accept(tcp); err == nil {
 				go s.root.serve(ctx, conn)
 			} else {
 				time.Sleep(tick) // it may be out of files

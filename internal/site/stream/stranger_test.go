@@ -1,0 +1,44 @@
+package stream
+
+import (
+	"net"
+	"net/url"
+	"os"
+	"runtime"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestAnotherAccountGetsNoAnswerThoughItKnowsTheURL(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("needs root, to be another account")
+	}
+	b := newBench(t, 100, time.Hour)
+	runtime.LockOSThread() // for good, since the thread changes its account
+	for address, greeting := range map[string][]byte{b.URL(0): words(0, 0, 0, 4, 2012), b.server.base: []byte("GET / HTTP/1.0\r\n\r\n")} {
+		for uid, served := range map[int]bool{1234: false, nobody: true} {
+			u, err := url.Parse(address)
+			b.must(err)
+			b.must(unix.Setfsuid(uid))
+			conn, err := net.Dial("tcp", u.Host)
+			b.must(err)
+			if was, _ := unix.SetfsuidRetUid(0); was != uid {
+				t.Skip("this root has no other accounts")
+			}
+			_, _ = conn.Write(greeting)
+			if _, err := conn.Read(make([]byte, 1)); (err == nil) != served {
+				t.Errorf("%s, for account %d: %v", u.Scheme, uid, err)
+			}
+			conn.Close()
+		}
+	}
+}
+
+func TestASocketThatHasGoneHasNoOwner(t *testing.T) {
+	gone := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}
+	if uid, known := ownerOf(gone, gone); known {
+		t.Errorf("it is %d's", uid)
+	}
+}
