@@ -41,7 +41,9 @@ func checkRaces(t *rapid.T, job *Job) {
 // racing returns a member whose one job has had attempt 1 for 100 s, and attempt 2 beside it for 10.
 func racing(t *testing.T) (m *member, first, second *api.AttemptID) {
 	m = newMember(t)
-	m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+	info := newInfo("ada", 1)
+	info.Spec.Program.Slices = 2
+	m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}}))
 	first, second = &api.AttemptID{Task: 1, Attempt: 1}, &api.AttemptID{Task: 1, Attempt: 2}
 	m.do(batchCommand(0, bindOp(first, 1)))
 	if m.q.Needed() == Nights {
@@ -98,5 +100,16 @@ func TestOnlyTheLastOfARaceCostsATry(t *testing.T) {
 				t.Fatalf("after both the job is %s with %v", job.State, job.History)
 			}
 		}
+	}
+}
+
+func TestInARaceOnlyTheOldestIsTrimmedAndItGoesOnAlone(t *testing.T) {
+	m, first, second := racing(t)
+	trim := func(id *api.AttemptID) *Op { return &Op{Trim: &Trim{Id: id, EndStep: 1, Steps: 2}} }
+	if got := m.do(batchCommand(0, trim(second), trim(first))).Verdicts; !slices.Equal(got, []Verdict{Stale, Accepted}) {
+		t.Fatalf("the trims are %v", got)
+	}
+	if runs := m.job(1, 0).Earlier; !runs[0].Live() || runs[1].Live() {
+		t.Fatalf("the attempts are %v", runs)
 	}
 }
