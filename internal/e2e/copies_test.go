@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -30,6 +31,10 @@ func TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies(t *testing.T) 
 	startNodes(t, g, stores[1])
 	g.Eventually("it is removed", func() bool { _, _, code := g.Try("admin", "node", "remove", stores[0]); return code == 0 })
 	g.Kill(stores[1])
+	if err := os.RemoveAll(g.Process(stores[1]).Dir); err != nil {
+		t.Fatal(err)
+	}
+	startNodes(t, g, stores[1]) // with nothing, since users get no answer while only one store is up
 	g.Run("get", task, t.TempDir())
 }
 

@@ -11,7 +11,7 @@ import (
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// BenchmarkOutputs gives the CPU seconds that a gigabyte of outputs costs. TESS_BENCH_BUILD names another tess binary to measure.
+// BenchmarkOutputs gives the CPU seconds that a gigabyte of outputs costs. TESS_BENCH_BUILD names another build of this release to measure.
 func BenchmarkOutputs(b *testing.B) {
 	for _, size := range []int{2e9, 100e6} {
 		b.Run(fmt.Sprint(size/1e6, "MB"), func(b *testing.B) {

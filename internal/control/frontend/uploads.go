@@ -22,7 +22,7 @@ func (svc *Server) CheckUpload(u *api.Upload) error {
 	if !bytes.Equal(u.GetManifest().Hash(), u.GetStored().GetManifestHash()) {
 		return invalid("the manifest is not that of the upload %s", u.GetStored().GetObject())
 	}
-	u.Stored.Regions = nil // only the leader says that
+	u.Stored.Regions = nil                                                             // only the leader says that
 	switch svc.Receipts.Check(context.Background(), []*api.Stored{u.GetStored()})[0] { // which bounds its own wait
 	case receipts.Kept:
 		return nil

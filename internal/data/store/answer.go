@@ -22,6 +22,8 @@ func fail(w http.ResponseWriter, err error) {
 	status := liveness.Status(err)
 	switch {
 	case status != 0:
+	case errors.Is(err, stripe.ErrBroken):
+		panic(http.ErrAbortHandler) // the sender must see a break and not a refusal, since it resumes only after breaks
 	case errors.Is(err, packs.ErrDeleted):
 		status = http.StatusGone
 	case errors.Is(err, packs.ErrNotFound):

@@ -57,3 +57,23 @@ func TestAnUploadWhoseLinkKeepsBreakingGoesOnWhereItStopped(t *testing.T) {
 	check(t, err)
 	files.MustBeIn(t, dir)
 }
+
+// breakingLanes cuts every lane after some bytes, and leaves the request's own connection alone.
+type breakingLanes struct{ http.RoundTripper }
+
+func (l breakingLanes) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == stripe.LanePath {
+		r = r.WithContext(r.Context())
+		r.Body = &breakingBody{r.Body, 600_000}
+	}
+	return l.RoundTripper.RoundTrip(r)
+}
+
+func TestAnUploadWhoseLanesKeepBreakingGoesWithoutThem(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "a", "b")
+	g.client = storeclient.New(&http.Client{Transport: breakingLanes{g.connections.Transport}}, g.Directory)
+	g.client.GiveUpAfter = time.Minute
+	_, err := g.put("task/1/0/1", parceltest.Files{"f": parceltest.Noise("f", 20_000_000)}.Parcel(t))
+	check(t, err)
+}

@@ -183,6 +183,7 @@ func (r *race) faster(ctx context.Context, other *api.Node) (bool, error) {
 	}
 	r.sampled = true
 	size := min(max(r.Size/sampleShare, leastSample), MostSample, r.Size)
+	readBefore, tookBefore := r.progress.state()
 	var began atomic.Pointer[time.Time] // a handshake would not be repeated for the rest
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { began.CompareAndSwap(nil, new(time.Now())) }})
 	_, err := r.calls.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: other.GetAddress(), Name: other.GetName(), Path: SamplePath,
@@ -190,13 +191,17 @@ func (r *race) faster(ctx context.Context, other *api.Node) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	needs := time.Since(*began.Load()).Seconds() * float64(r.Size) / float64(size)
+	sampled, lead := time.Since(*began.Load()), placement.Lead(r.From, r.store, other)
+	needs := sampled.Seconds() * float64(r.Size) / float64(size)
 	read, took := r.progress.state()
+	if took-tookBefore < sampled/2 || float64(read-readBefore)*lead >= float64(size) {
+		return false, nil // it now waits for its source, or keeps up: whatever made it late is over
+	}
 	left := took.Seconds() // once all is in buffers, nothing tells how much has arrived
 	if read < r.Size {
 		left *= float64(r.Size-read) / float64(max(read, size))
 	}
-	return needs*placement.Lead(r.From, r.store, other) < left, nil
+	return needs*lead < left, nil
 }
 
 // rival sends to another store for as long as that gains on the first. A sample does not show what holds a store up once it has the bytes.

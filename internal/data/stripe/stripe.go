@@ -10,6 +10,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"sync/atomic"
@@ -34,12 +35,12 @@ const (
 	window     = 256
 	allWindows = 16 * window
 
-	// A reader is woken for so many frames, and otherwise finds what there is at its next sign of life.
-	wakeFor = 4
-
 	// signOfLife is how often a reader that waits for one lane is told that the others are moving.
 	signOfLife = 300 * time.Millisecond
 )
+
+// ErrBroken says that a lane of a body was cut, though the request's own connection may still stand.
+var ErrBroken = errors.New("a lane broke")
 
 var errFrame = errors.New("a lane's frames are malformed")
 
@@ -136,12 +137,11 @@ type joiner struct {
 	moved   atomic.Bool
 	buffers *buffers
 
-	mu       sync.Mutex
-	room     sync.Cond // next has advanced, or ctx has ended
-	next     uint64
-	frames   map[uint64][]byte
-	ready    chan struct{} // frame next may be there
-	lastSeen bool
+	mu     sync.Mutex
+	room   sync.Cond // next has advanced, or ctx has ended
+	next   uint64
+	frames map[uint64][]byte
+	ready  chan struct{} // frame next may be there
 
 	frame, rest []byte // the reader's own
 	ended       bool
@@ -176,7 +176,7 @@ func (j *joiner) feed(r io.Reader) (err error) {
 }
 
 // broken keeps a lane that was cut from being taken for the body's own end, which would blame the sender's disk.
-func broken(err error) error { return errors.New("a lane broke: " + err.Error()) }
+func broken(err error) error { return fmt.Errorf("%w: %s", ErrBroken, err.Error()) }
 
 func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
 	j.mu.Lock()
@@ -201,8 +201,7 @@ func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.frames[number] = buf[:size]
-	j.lastSeen = j.lastSeen || size < frameData
-	if j.frames[j.next] != nil && (j.frames[j.next+wakeFor-1] != nil || j.lastSeen || j.next == 0 || j.buffers.window() < wakeFor) {
+	if number == j.next {
 		select {
 		case j.ready <- struct{}{}:
 		default:
@@ -230,11 +229,8 @@ func (j *joiner) Read(p []byte) (int, error) {
 			}
 		}
 	}
-	n := 0
-	for n < len(p) && (len(j.rest) > 0 || !j.ended && j.advance()) { // all that is ready, so that what follows works in fewer steps
-		more := copy(p[n:], j.rest)
-		n, j.rest = n+more, j.rest[more:]
-	}
+	n := copy(p, j.rest)
+	j.rest = j.rest[n:]
 	return n, nil
 }
 

@@ -26,9 +26,6 @@ const (
 	mostLanes = 24
 	// allLanes bounds a Transport's. With many transfers at once, their own connections fill the path.
 	allLanes = 64
-	// An upload opens a lane each laneGap until its server first answers, and so one for each millisecond of the round trip.
-	// That is enough for 2 GB/s. More would only keep bytes waiting in sockets until the processors' caches had lost them.
-	laneGap = time.Millisecond
 	// An upload's lanes take one more frame at a time for each runBytes of it, so that they still end together.
 	runBytes   = 24 << 20
 	longestRun = 4
@@ -218,15 +215,8 @@ func (t *Transport) upload(r *http.Request, lanes, run int) (*http.Response, err
 	over := make(chan struct{})
 	defer close(over)
 	laneCtx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
-	for i := range lanes {
+	for range lanes {
 		go func() {
-			if i > 0 {
-				select {
-				case <-u.offered:
-					return
-				case <-time.After(time.Duration(i) * laneGap):
-				}
-			}
 			body := &uploadLane{upload: u}
 			if err := t.lane(httptrace.WithClientTrace(laneCtx, &httptrace.ClientTrace{GotConn: body.gotConn}), u.main, over, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
 				// The server's own reason, such as a full disk, may be on its way.
