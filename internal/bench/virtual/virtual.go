@@ -59,13 +59,10 @@ type world struct {
 	lease       float64
 	pieceStartS float64
 	extended    bool
-	// plansPerMatch is above 1 on very large grids. A step there has hundreds of slices of the
-	// scheduler's sweep, and to try every congested pilot again after each would take most of the time.
-	plansPerMatch int
-	blocks        blocks
-	selections    selections
-	elections     int // under way
-	accounts      map[string]account
+	blocks      blocks
+	selections  selections
+	elections   int // under way
+	accounts    map[string]account
 
 	clouds      *clouds
 	agenda      agenda
@@ -100,9 +97,6 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.userWork, w.leftOut, w.archive = map[string]float64{}, map[string]int{}, s.Archive()
 	w.extended, w.blocks, w.accounts = s.Extended(), o.blocks(), map[string]account{}
 	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
-	if w.plansPerMatch = 1; w.extended {
-		w.plansPerMatch += len(s.Pilots) / 256
-	}
 	w.selections = selections{w, map[uint64]*scenario.Job{}, map[*task]*schedule.Scheduler{}}
 	w.loadData()
 	w.loadWork()
@@ -177,12 +171,8 @@ func (w *world) decide() {
 	var orders []schedule.Orders
 	for more := true; more; began = time.Now() {
 		next, moreJobs := w.sched.Match()
-		morePlans := true
-		for i := 0; i < w.plansPerMatch && morePlans; i++ {
-			var changes []schedule.Orders
-			changes, morePlans = w.sched.Plan()
-			orders = append(orders, changes...)
-		}
+		changes, morePlans := w.sched.Plan()
+		orders = append(orders, changes...)
 		bound, more = append(bound, next...), moreJobs || morePlans
 		spent := time.Since(began)
 		w.planning, w.longestPlan = w.planning+spent, max(w.longestPlan, spent)
