@@ -46,7 +46,7 @@ The kernel had no `netem`, so slow links were limited in rate and had no added d
 | `tess get` refused sound results in `.ci/faults` 7801. | Two inputs were copies, and the origin that could say so had a brief fault. Its silence was taken for a verdict. | [The call is repeated.](equal-inputs.md) `userapi.TestCopiesThatAnOriginTellsApartAreFetchedWithAWarning` |
 | `restore` refused a second `--without` or `--store`, which its own message asks for. | The guard against repeated flags did not know their type. | `cli.TestNoFlagIsDroppedOrReadAsOctal` |
 
-Not fixed: three users with outputs of 0.4% of the stores each filled them to the end (`full` 7402), since each user who is not yet held may run one more job. With outputs of 0.08% they stopped in time.
+Not fixed: three users with outputs of 0.4% of the stores each filled them to the end (`full` 7402), since each user who is not yet held may run one more job. With outputs of 0.08% they stopped in time. [The stores now stop such a wave themselves.](rationing.md#the-first-wave)
 
 ## Runs
 

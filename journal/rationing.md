@@ -28,3 +28,17 @@ A threshold alone overshoots by whatever is running, and by the age of the store
 Work that fits as a whole is never slowed. The size of a user's outputs is a running mean that is not stored, so the first wave of a new kind of job is not foreseen.
 
 In the tester's run the other user's 20 jobs now commit, with no operator. Each sweep looks once at every user's account, which I did not time.
+
+## The first wave
+
+Three users with outputs of 0.4% of the stores each still filled them (2393). The leader decides before a job runs, and only a store sees an output's size before it takes the room.
+
+| Option | Why, or why not |
+|---|---|
+| Start a few jobs of each task, and learn their size | It costs every task a job's length, while the stores are empty too. Not built. |
+| Count each running job at `max_output` | At 100 GB a job it would stop any night. Not built. |
+| The store applies the leader's rule to each output as it arrives | Kept. |
+
+The capability names the output's owner. A store counts in memory what it has taken from each, and takes every deleted byte off everybody's count, so the count is never too high and needs no index. Its multiple is 38, not 19:
+with the same one, the store would stop a user just before the leader does, and their last job would hang in its upload with nothing to say why. A restart or other users' deletions make it lenient again.
+In the package's test, 300 such outputs for a room of 250 left a fourth user 26 outputs of 1 kB without the rule, and all 40 with it. The tester's own run was not repeated.

@@ -50,3 +50,11 @@ The third copy is made before the upload is answered. In the background it would
 With the setting, the script of 104 (a flipped bit, a check that passes, and another holder wiped) gets its output whole. It is off by default because it takes half as much disk again.
 
 `internal/data/placement` now has every rule on where copies go. Repair and uploads had disagreed on whether stores with no stated site are apart.
+
+## Tests that a busy machine failed
+
+These tests were loosened three times. Their lease is 0.4 s so that a store's grace is short, and that also gave them a patience of 1 s, after which a starved store was rightly passed over or repaired around.
+They now set the patience apart from the lease, so a store is away only when it has stopped. The set-up again demands that an upload lands just where the policy says, and the test of a bad copy again ends with exactly two good ones, where it had come to accept three.
+
+One loosening was right, and stays. While the third store does not answer for its copy, the good keeper may replace the bad one, and the third may then ask to drop. So the test fails a request only while there are fewer than three good copies.
+Five rules were then taken out one at a time (the proof, the keeper's reading, the flag, its cancelling, and the leader's decision), and each made a test fail.
