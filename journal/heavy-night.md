@@ -74,7 +74,7 @@ Not there: factories and their budgets, links that regions share, chained tasks,
 ## Choices in the model
 
 **What a region holds of a file does not grow with its blocks.** For each 64th it is a set of columns, and its size is the blocks that those touch on average, which has a closed form. Against counting the blocks of a 2 GB file it is within 1%.
-Equal sets are one object and their unions are remembered. Transfers, loans and eviction already work on such portions, so staging columns needs a change only where orders and warmth are translated, in `product.go`.
+Equal sets are one object and their unions are remembered. Transfers, loans and eviction work on such portions, and [the planner now stages them](block-sets.md).
 
 **Caches, sites, ways out and stores are shared equally among their flows,** each with one heap of finishing levels. Queues in order would have been as cheap, but would hide that a burst of uploads all finish late.
 
