@@ -82,6 +82,7 @@ The rest of the gap is single long jobs. Seeds differ by 0.1, so none of these s
 (a) Without GPUs or uneven machines.
 
 **Small caches are still bound by pins.** Letting pins take 95% of a cache, which would leave saves no room, gave 1.58 against about 1.63. Releasing inputs that a pilot has copied would change P4, and was not built.
+Half of that night's CPU went on finding the owners of refused jobs' files, again for each idle pilot. Remembering them until the next orders took two runs from 39 s to 20.
 
 ## Found on the way
 

@@ -19,6 +19,7 @@ func (p *Stager) lookahead(r *state.Region) float64 {
 
 // Stage keeps each link full, and returns the orders that have gathered.
 func (p *Stager) Stage(then func()) (orders []spec.Orders) {
+	clear(p.owners)
 	if p.Now == p.metered || p.Now >= p.metered+stagePeriod {
 		p.fillLinks()
 		then()

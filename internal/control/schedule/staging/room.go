@@ -24,7 +24,16 @@ func keeper(p *Stager, f *state.File, r *state.Region) *state.Cache {
 			return c
 		}
 	}
-	return p.owner(f, r)
+	at := copyOf{f.ID, r}
+	if p.owners[at] == nil { // a job that is refused is asked about again for every idle pilot
+		p.owners[at] = p.owner(f, r)
+	}
+	return p.owners[at]
+}
+
+type copyOf struct {
+	file uint64
+	in   *state.Region
 }
 
 // A roomOf says how much room a cache has for a job that asks for so many bytes of it.

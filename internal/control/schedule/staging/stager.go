@@ -23,10 +23,11 @@ type Stager struct {
 	fresh, freshSoFar float64 // bytes that jobs wait for and no region has had, by the last round and by this one
 	costs             []balance.Cost
 	tallies           []tally
+	owners            map[copyOf]*state.Cache // that keeper has looked up since the last orders
 }
 
 // New returns a stager for a grid.
-func New(g *state.Grid) *Stager { return &Stager{Grid: g} }
+func New(g *state.Grid) *Stager { return &Stager{Grid: g, owners: map[copyOf]*state.Cache{}} }
 
 // Admitted takes a job that has entered the window.
 func (p *Stager) Admitted(j *state.Job) {

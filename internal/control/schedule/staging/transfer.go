@@ -174,6 +174,7 @@ func (p *Stager) Unavailable(f *state.File) {
 
 // Reset forgets r's orders when its caches have changed, since their owners may have.
 func (p *Stager) Reset(r *state.Region) {
+	clear(p.owners)
 	for _, t := range slices.Concat(r.Transfers, r.Stalled) {
 		p.cancel(t)
 	}
