@@ -24,7 +24,7 @@ The readers of the slow disk got 14% less of the same disk traffic. My guess is 
 
 ## What was left out
 
-- **Long sweeps.** Reading 8 MiB for each turn gave the tester 95 MB/s on that disk. That is a matter of speed, and turns are where it would go.
+- **Long sweeps.** Reading 8 MiB for each turn gave the tester 95 MB/s on that disk. That is a matter of speed, and [came later](cache-disks.md).
 - **Letting warm blocks pass the queue.** `RWF_NOWAIT` would tell them, but it starts read-ahead that no turn bounds, not every file system has it, and `open` can block too. So under such a crowd a warm read waits with the rest.
 
 ## The same kind elsewhere

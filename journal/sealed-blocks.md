@@ -72,3 +72,5 @@ GB/s to one reader, median and range of three runs. The groups were measured apa
 The guess was that this would reach the disk's speed. It gave a sixth to a third more, for about a third more processor time, so it is used only while a process has few long
 replies. Batches of four were chosen before the first group's figures were in, and those cannot tell them from batches of two. We kept it because a job's slot stands idle while its input is copied.
 What limits it now was not profiled; we suspect the one socket. Several connections for one read were not built. A job reads 2.4 MB/s on average, and sixteen readers already get about what the disk gives.
+
+The use of several cores for one reply was [later removed](byte-path.md).

@@ -59,6 +59,22 @@ func TestAFileCrossesASitesLinkOnceAndDamageThereCostsNoOrigin(t *testing.T) {
 	r := newRegion(t, longLease, 1, 2, 64<<20)
 	site, f := r.startSite(64<<20), r.add(100*block+5)
 	f.entry.Hash = nil
+	// A pilot's client would also time the region's caches, if this machine were slow.
+	client, in := sealed.NewClient(r.Matchmaker.Dialer, api.Role_ROLE_SITE_CACHE), r.Matchmaker.Keys.Input(f.entry, 0)
+	defer client.Close()
+	crowd := func() {
+		var readers sync.WaitGroup
+		for range 20 {
+			readers.Go(func() {
+				w, req := &exact{t, f.data}, &api.ReadRequest{Input: in, Count: content.Blocks(f.tree.Size)}
+				fetch := sealed.Fetch{Address: site.node.Address, Request: req, File: f.tree.File, Patience: time.Minute}
+				if err := client.Do(t.Context(), fetch, func(b sealed.Batch) error { _, err := w.Write(b.Data); return err }); err != nil || len(w.want) > 0 {
+					t.Errorf("a read ended %d bytes short: %v", len(w.want), err)
+				}
+			})
+		}
+		readers.Wait()
+	}
 	wantServed := func(blocks int64) {
 		t.Helper()
 		want := f.entry.GetSize() + blocks*content.BlockSize
@@ -67,14 +83,14 @@ func TestAFileCrossesASitesLinkOnceAndDamageThereCostsNoOrigin(t *testing.T) {
 			t.Errorf("the region sent the site %d bytes, want %d", r.served(), want)
 		}
 	}
-	r.crowd(20, f)()
+	crowd()
 	wantServed(1) // with which it checked the capability
 	paths, _ := filepath.Glob(site.node.Dir + "/segments/*")
 	stored, err := os.ReadFile(paths[0])
 	must(t, err)
 	stored[100] ^= 1
 	must(t, os.WriteFile(paths[0], stored, 0o600))
-	r.crowd(20, f)()
+	crowd()
 	wantServed(2)
 
 	before := site.sent.Load()
