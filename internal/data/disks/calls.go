@@ -2,6 +2,7 @@ package disks
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -9,12 +10,19 @@ import (
 // so a rate that is measured by it errs high, and is right once readers queue.
 const fullDepth = 8
 
+// A disk is taken to seek if, over its last seekWindow of use, it took seekCost for a call or a MiB. For long reads that is 400 MB/s.
+const seekWindow, seekCost = 250 * time.Millisecond, 500 * time.Microsecond
+
 // calls keeps account of those made to one disk.
 type calls struct {
 	mu    sync.Mutex
 	out   int
 	since time.Time     // out has been what it is
 	full  time.Duration // the time, weighed by out over fullDepth
+	// seeks is judged from the two after it, which are halved each time.
+	seeks      atomic.Bool
+	recentBusy time.Duration
+	recentWork float64
 	// These are since the last look.
 	busy time.Duration // with any out
 	work float64       // a call counts one, and so does a MiB
@@ -27,6 +35,7 @@ func (c *calls) account() {
 	now := time.Now()
 	if took := now.Sub(c.since); c.out > 0 {
 		c.busy, c.full = c.busy+took, c.full+took*time.Duration(min(c.out, fullDepth))/fullDepth
+		c.recentBusy += took
 	}
 	c.since = now
 }
@@ -45,7 +54,11 @@ func (c *calls) do(depth int, call func() (bytes int64)) {
 	c.account()
 	c.out -= depth
 	c.ages[min(c.looks-began, len(c.ages)-1)]--
-	c.work += 1 + float64(bytes)/(1<<20)
+	work := 1 + float64(bytes)/(1<<20)
+	if c.work, c.recentWork = c.work+work, c.recentWork+work; c.recentBusy > 2*seekWindow {
+		c.seeks.Store(float64(c.recentBusy) > c.recentWork*float64(seekCost))
+		c.recentBusy, c.recentWork = c.recentBusy/2, c.recentWork/2
+	}
 }
 
 func (c *calls) takeFull() (full time.Duration) {

@@ -56,6 +56,7 @@ type disk struct {
 
 func newDisk(s *Set, spec Spec) *disk {
 	d := &disk{Spec: spec, set: s, opened: make(chan struct{}), reads: diskturns.New(), writes: diskturns.New(), sweeps: make(diskturns.Turns, sweepsAtOnce)}
+	d.calls.seeks.Store(true) // a wrong guess costs a fast disk less than a slow one
 	d.offered, d.queued = make(chan struct{}, 1), map[promotion]bool{}
 	d.usable, d.giveUp = context.WithCancelCause(context.Background())
 	return d

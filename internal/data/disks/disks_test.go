@@ -10,6 +10,20 @@ import (
 	"time"
 )
 
+func TestOnlyASlowDiskIsTakenToSeek(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var c calls
+		for _, each := range []time.Duration{200 * time.Microsecond, 8 * time.Millisecond, 200 * time.Microsecond} {
+			for range 2 * time.Second / each {
+				c.do(1, func() int64 { time.Sleep(each); return 256 << 10 })
+			}
+			if c.seeks.Load() != (each > time.Millisecond) {
+				t.Errorf("at %v a read, seeks is %t", each, c.seeks.Load())
+			}
+		}
+	})
+}
+
 func TestOnlyADiskThatIsSlowBesideTheOthersIsSetAside(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {

@@ -13,6 +13,7 @@ import (
 
 const (
 	// A read of leastSweep blocks or more has up to sweepBlocks of them loaded in one go, so that a hard disk streams more than it seeks.
+	// A faster disk does better with the kernel's own read-ahead.
 	leastSweep, sweepBlocks = 2 * content.BatchBlocks, 32 << 20 / content.BlockSize
 	// With sweepsAtOnce the disk always has the next at hand, and a short read waits behind no more.
 	sweepsAtOnce = 2
@@ -124,7 +125,7 @@ func take(turns diskturns.Turns, waiting func() context.Context) error {
 
 func (p *place) read(waiting func() context.Context, first, end int64, use func(sealed.Records) error) (next int64, err error) {
 	d := p.disk
-	if end-first >= leastSweep && (first < p.swept[0] || first >= p.swept[1]) {
+	if end-first >= leastSweep && d.calls.seeks.Load() && (first < p.swept[0] || first >= p.swept[1]) {
 		if err := p.sweep(waiting, first, min(end, first+d.set.sweepLength())); err != nil {
 			return first, err
 		}
