@@ -16,13 +16,18 @@ ext4 on a model of 150 seeks a second and 200 MB/s, which takes requests in orde
 | (The kernel's read-ahead off) | 159 (156 to 161) | 6,571 |
 | (One sweep at once) | 161 (161 to 163) | 6,992 |
 | Sweeps of 32 MiB | 170 (170 to 170) | 10,490 |
-| **Two at once** | 170 (170 to 171) | 10,930 |
+| Two at once | 170 (170 to 171) | 10,930 |
+| (Only once the disk has proved slow) | 149 (148 to 149) | 4,758 |
+| **Only until the disk has proved fast** | 170 (169 to 170) | 10,340 |
 
 Turns gave no speed: the disk still yields its 34. The same build as the third row also gave 140 to 161 when the machine was busier.
 The first guess was that sweeps alone would do. But a fill allocated each run by itself, so several readers' runs alternated on the disk, and a sweep crossed seven pieces. The second guess, that the kernel's read-ahead added seeks, was wrong.
 The limit is 193, since proofs are 3.5% of what is read. Three seeks a sweep make up most of the rest, and we did not find where two of them come from.
 
 Two sweeps at once keep the disk fed, and a short read then waits a third of a second and not 1.3. Columns get nothing from any of this: runs of 69 KiB come to 10 MB/s by arithmetic.
+
+Sweeps halved a fast disk: 16 readers got 1.8 to 1.9 GB/s, where they had 3.4. We suspect the small pages that the kernel gives to such requests, and the lock. So a disk that takes under 0.5 ms for a call or a MiB is left to the kernel's read-ahead,
+and gives 3.5 (3.4 to 3.7) against 3.3 (3.2 to 3.5) before. A hard disk whose reads nearly all hit memory passes for fast too.
 
 ## Many disks
 
