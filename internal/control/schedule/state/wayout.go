@@ -68,7 +68,7 @@ func (s *Grid) matters(j *Job, bytes, perCore float64) bool {
 // wariness is how many times the usual size an output is feared to have, until one of its task has been seen.
 const wariness = 4
 
-// drainTime is how soon the output of j, if it ran in r, would have left. It is 0 if that is too small to matter, or need not leave.
+// drainTime is how soon after its end the output of j, if it ran in r, would have left. It is 0 if that is too small to matter, or need not leave.
 func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
 	out, t := s.wayOut(r), j.Task
 	if thin := out.rate*s.Capacity < s.rate*out.cores/2; thin && home == nil && t.Outputs.Size() == 0 {
@@ -79,7 +79,7 @@ func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
 	if stays || !s.matters(j, bytes, out.rate/max(out.cores, 1)) {
 		return 0
 	}
-	return out.wait() + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
+	return max(out.wait()-min(float64(j.Whole), s.Length), 0) + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
 }
 
 // JudgeWaysOut keeps j, which waits, out of the regions that its output would leave late, if another could fetch its
