@@ -60,9 +60,12 @@ func (g *segment) lacks(from, end int64) (first, count int64) {
 	return g.first() + offset, held.next(offset, end-g.first(), true) - offset
 }
 
+// nameFormat takes the file, the first block and the nonce. It counts wide blocks, as every release has.
 const nameFormat = "%x-%x-%x"
 
-func (g *segment) name() string { return fmt.Sprintf(nameFormat, g.file.id, g.start, g.nonce) }
+func (g *segment) name() string {
+	return fmt.Sprintf(nameFormat, g.file.id, g.start/content.WideBlocks, g.nonce)
+}
 
 // size is what g costs on disk now.
 func (g *segment) size() int64 { return g.charge(int64(g.length)) }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+
+	"example.org/tess/internal/data/content"
 )
 
 // sweep reconciles the disk with the index after a start, while the store already serves.
@@ -48,7 +50,7 @@ func (s *Store) reconcile(name string) {
 		return
 	}
 	s.mu.Lock()
-	seg := s.segmentAt(id, first)
+	seg := s.segmentAt(id, first*content.WideBlocks)
 	if seg == nil || seg.nonce != nonce {
 		s.trash = append(s.trash, name)
 		s.mu.Unlock()
