@@ -80,7 +80,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	spec := cmp.Or(proto.CloneOf(s.Spec), &api.TaskSpec{})
 	var warnings []string
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
-	if p := spec.GetProgram(); p != nil {
+	if p := spec.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}
 	if spec.GetProgram().NeedsNights() && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {

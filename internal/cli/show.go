@@ -120,7 +120,9 @@ func describeTask(out *table, task *api.ShowResponse) {
 	out.pair("Software", spec.GetSoftware())
 	var options []string
 	for name, on := range map[string]bool{
-		streamFlag(program): program.Streams(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
+		streamFlag(program): program.Streams() && !program.StreamsUnasked(),
+
+		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
 		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
 	} {
 		if on {

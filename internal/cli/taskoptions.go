@@ -129,7 +129,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
 	f.VarPF(&o.Stream, "stream", "", "fetch only what is read, of inputs in this `FORM`: file for paths, root for root:// URLs, or http").NoOptDefVal = "http"
 	f.BoolVar(&o.WholeReads, "whole-reads", false, "with --stream=http, fail a job that leaves any response before its end, as after a timeout of its own")
-	f.Var(&o.Columns, "columns", "stage only these `NAMES` or patterns of the --entries tree, or of Events, as in nMuon,Muon_*; a hint, which implies --stream=file without --stream (default: learned, with --stream)")
+	f.Var(&o.Columns, "columns", "stage only these `NAMES` or patterns of the --entries tree, or of Events, as in nMuon,Muon_*; a hint; without --stream, paths fetch what is read, and a job that waits for them runs again on copies (default: learned, with --stream)")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))

@@ -63,11 +63,8 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
 	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
-	if p := frozen.GetProgram(); p != nil {
+	if p := frozen.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
-	}
-	if p := frozen.GetProgram(); len(p.GetColumns()) > 0 && !p.Streams() { // a copy would read them all
-		p.SetStreaming(api.StreamAs_STREAM_AS_FILE)
 	}
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	need := func(tag string, needed bool) {

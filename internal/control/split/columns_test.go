@@ -10,7 +10,7 @@ import (
 func TestNamedColumnsMakeAPathFetchWhatIsRead(t *testing.T) {
 	for stream, want := range map[bool]api.StreamAs{false: api.StreamAs_STREAM_AS_FILE, true: api.StreamAs_STREAM_AS_HTTP} {
 		frozen, err := Freeze(&api.TaskSpec{Datasets: []string{"d"}, Program: &api.Program{Command: []string{"a"}, Stream: stream, Columns: []string{"Muon_*"}}})
-		if got := frozen.GetProgram().Streaming(); err != nil || got != want {
+		if got := frozen.GetProgram().Streaming(); err != nil || got != want || frozen.GetProgram().StreamsUnasked() == stream {
 			t.Errorf("got %v, %v, want %v", got, err, want)
 		}
 	}

@@ -115,3 +115,22 @@ os.write(1, f.read(0, 99, timeout=int(sys.argv[2]))[1]); time.sleep(2); f.close(
 		})
 	}
 }
+
+// The deadline is not the reader's, which takes its bytes when they come.
+func TestNamingColumnsNeverChangesAResult(t *testing.T) {
+	m := newMachine(t)
+	needFuse(t, m)
+	b := shell(`head -c 10 $1 | timeout $LIMIT cat | wc -c`, "{input}")
+	b.Program.Columns, b.Inputs = []string{"x"}, []*api.Input{m.input("a", strings.Repeat("A", 4<<20))}
+	run := func(attempt uint32, limit string) outcome {
+		b.Id.Attempt, b.Program.Env = attempt, map[string]string{"LIMIT": limit}
+		m.runner.cfg.Source = &late{machine: m, by: 3 * time.Second}
+		return m.finish(m.runner.NewAttempt(b, Options{}))
+	}
+	run(1, "1").ends(machineAtFault, "kept it waiting")
+	again := run(2, "600")
+	again.gives(map[string]string{"stdout": "10\n"})
+	if read := again.GetUsage().GetReadBytes(); read < 4<<20 {
+		t.Errorf("the next attempt fetched %d bytes, and no copy", read)
+	}
+}

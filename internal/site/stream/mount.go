@@ -22,7 +22,7 @@ import (
 )
 
 // A read of a file cannot time out, but a signal can end its reader or unwind it. The kernel tells of each signal that comes during a read.
-// If that read was held up it gets EINTR, and counts as taken only once it has been asked for again.
+// If that read was held up it gets EINTR, and spoils the run. Asking again proves nothing: a reader that has ignored the error does that for its next record.
 
 // mappedAhead is how much the kernel reads around a page that it lacks.
 const mappedAhead = 128 << 10
@@ -160,7 +160,7 @@ func (f *file) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
 // Read's ctx ends when its reader gets a signal.
 func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	h, resp := &open.(*openFile).handle, newResponse()
-	resp.handle, resp.asked = h, asked{f.input, strconv.FormatInt(offset, 10)}
+	resp.handle = h
 	if !f.session.join(resp) {
 		return nil, unix.EIO
 	}
@@ -174,7 +174,6 @@ func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset
 	if g.await(ctx) != nil || ctx.Err() != nil || resp.isLate() {
 		if caller, _ := fuse.FromContext(ctx); f.mount.interrupted(g, caller.Pid) {
 			r.extents.want(p) // or a reader with a timer would never get it
-			resp.stopWaiting()
 			resp.end(false)
 			return nil, unix.EINTR
 		}

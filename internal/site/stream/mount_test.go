@@ -126,17 +126,42 @@ func TestShortWaitsForOneFileAddUp(t *testing.T) {
 	})
 }
 
-func TestSignalsThatAReaderOutlastsSpoilNothing(t *testing.T) {
+func TestShortWaitsForAllFilesAddUpForAProgramThatExpectsNone(t *testing.T) {
+	onEachKernel(t, 20<<20, 0, func(b *mountedBench) {
+		r := b.current()
+		r.mu.Lock()
+		r.prompt = true
+		r.mu.Unlock()
+		b.stall(patience / 3)
+		b.prints(`for at in 1 2 3 4 5; do dd if="$0" bs=4096 skip=${at}000 count=1 status=none; done | wc -c`, "20480")
+		b.settles(ErrGaveUp)
+	})
+}
+
+func TestAChildsEndSpoilsNoRead(t *testing.T) {
+	onEachKernel(t, 100, 0, func(b *mountedBench) {
+		b.stall(3 * patience)
+		b.prints(`sleep 0.2 & exec sha256sum <"$0"`, b.sum())
+		b.settles(nil)
+	})
+}
+
+// Each goes on without what it had asked for, and then asks for the same bytes, just as one that tries again would.
+func TestAnInterruptedReadIsNotClearedByAskingAgain(t *testing.T) {
 	t.Parallel()
 	for name, script := range map[string]string{
-		"a child's end": `sleep 0.2 & exec sha256sum <"$0"`,
-		"a timer":       `python3 -c 'import os, signal; signal.signal(signal.SIGALRM, lambda *_: 0); signal.setitimer(0, 0.3, 0.3); os.write(1, os.read(0, 200)); os._exit(0)' <"$0" | sha256sum`,
+		"a second pass": `timeout 3 cat "$0" | wc -c; echo >&2; cat "$0" | wc -c`,
+		"the next record": `python3 -c 'import ctypes, os, signal; signal.signal(signal.SIGALRM, lambda *_: 0); signal.alarm(3)
+read = lambda: print(max(ctypes.CDLL(None).read(0, ctypes.create_string_buffer(100), 100), 0))
+read(); os.write(2, b"."); read()' <"$0"`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			onEachKernel(t, 100, 0, func(b *mountedBench) {
-				b.stall(3 * patience)
-				b.prints(script, b.sum())
-				b.settles(nil)
+				stalled, resume := context.WithCancel(b.t.Context())
+				b.cue = resume
+				b.before(func(context.Context, int64) error { <-stalled.Done(); return nil })
+				b.prints(script, "0 100")
+				b.settles(ErrGaveUp)
 			})
 		})
 	}

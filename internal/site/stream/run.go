@@ -25,6 +25,7 @@ type run struct {
 	failed   func(error)
 	slack    time.Duration
 	whole    bool // see Session.Whole
+	prompt   bool // see Session.Prompt
 	touched  func(file *api.File, offset, length int64)
 	extents  extents
 
@@ -32,9 +33,10 @@ type run struct {
 	open map[*response]bool
 	// dropped has the held-up responses that the program left as soon as they began to come, and when. Some readers
 	// do that to ask again, which clears them. After the others the run may as well go on, and warm its other inputs.
-	dropped map[asked]time.Time
-	spoilt  bool
-	left    error // for the first other response that was left, if that counts
+	dropped     map[asked]time.Time
+	spoilt      bool
+	all, missed waits // of the responses that have ended, and of those that a cache lacked
+	left        error // for the first other response that was left, if that counts
 
 	// The kernel keeps no trace of a process that is killed while it waits for a frozen pilot, but for the files that it closes.
 	files    int          // how many the program has open
@@ -48,7 +50,7 @@ type run struct {
 
 func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 	r := &run{
-		ctx: ctx, slack: s.server.Slack, whole: s.Whole, touched: s.Touched, failed: failed, unopened: slices.Clone(s.expected),
+		ctx: ctx, slack: s.server.Slack, whole: s.Whole, prompt: s.Prompt, touched: s.Touched, failed: failed, unopened: slices.Clone(s.expected),
 		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(),
 		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
 	}
@@ -145,7 +147,12 @@ func (r *run) judge(resp *response, taken bool) {
 	if !taken {
 		resp.handle.abandon(r.extents.source)
 	}
+	if r.all = r.all.plus(resp.soFar()); resp.missed {
+		r.missed = r.missed.plus(resp.soFar())
+	}
 	switch {
+	case r.prompt && (resp.late() || r.delayed()):
+		r.spoil()
 	case taken:
 		if resp.asked.ranges != "" && resp.began.After(r.dropped[resp.asked].Add(-patience)) {
 			delete(r.dropped, resp.asked)
@@ -159,6 +166,13 @@ func (r *run) judge(resp *response, taken bool) {
 	default:
 		r.spoil()
 	}
+}
+
+// delayed reports whether the waits of all its files add up. A few misses do not make those for warm blocks count. It needs r.mu.
+func (r *run) delayed() bool {
+	all := r.all
+	all.missed = false
+	return all.reach(patience+r.slack) || r.missed.reach(patience+r.slack)
 }
 
 // close ends the responses that are open, whether or not their reader has.

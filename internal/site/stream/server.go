@@ -31,7 +31,7 @@ import (
 const patience = 500 * time.Millisecond
 
 // ErrGaveUp says that the program left a read that the grid had held up.
-var ErrGaveUp = errors.New("the program gave up on a read while the cache kept it waiting, or it or its pilot was paused")
+var ErrGaveUp = errors.New("the program gave up on a read, or may have, while the cache kept it waiting, or it or its pilot was paused")
 
 // LeftError says that the program left a response of the named input which the grid had not held up. Only a Session with Whole minds that.
 type LeftError string
@@ -77,6 +77,8 @@ type connKey struct{}
 type Session struct {
 	// Whole, if set before Begin, demands that the program take every response to its end.
 	Whole bool
+	// Prompt, if set before Begin, spoils a run that is held up at all. Its program expects a local disk, and may have a deadline that no read shows.
+	Prompt bool
 	// Touched, if set before Begin, hears of each range that the program asks for, and of none that is only fetched ahead. Calls overlap.
 	Touched func(file *api.File, offset, length int64)
 

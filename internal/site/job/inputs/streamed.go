@@ -25,6 +25,7 @@ func openStreamed(cfg Config) (*streamed, error) {
 		return nil, err
 	}
 	session.Whole, session.Touched = cfg.Binding.GetProgram().GetWholeReads(), cfg.Touched
+	session.Prompt = cfg.Binding.GetProgram().StreamsUnasked()
 	if cfg.Binding.GetProgram().Streaming() == api.StreamAs_STREAM_AS_ROOT {
 		if err := session.ServeRoot(); err != nil {
 			session.Close()
