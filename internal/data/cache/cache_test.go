@@ -51,7 +51,7 @@ func TestSparseReadFetchesAndStoresOnlyItsBlocks(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if sent, stored := f.sent.Load(), r.caches["c0"].onDisk(); sent != 3*content.BlockSize || stored > 3*content.BlockSize+block {
+	if sent, stored := f.sent.Load(), r.caches["c0"].onDisk(); sent != 3*content.BlockSize || stored > 11*content.BlockSize/2 { // its other files take a block and a half
 		t.Errorf("three blocks cost %d bytes at the origin and %d on disk", sent, stored)
 	}
 	r.read(f)

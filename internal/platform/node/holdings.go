@@ -68,7 +68,7 @@ func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool
 	files, err := listCopies(dir, copies, noted != nil || slices.ContainsFunc(marks, func(mark string) bool {
 		_, err := os.Lstat(filepath.Join(dir, mark))
 		return err == nil
-	}))
+	}) || hasSegment(dir))
 	if err != nil {
 		return err
 	}
@@ -81,6 +81,15 @@ func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool
 		}
 	}
 	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir))
+}
+
+// segmentName is a name that nobody would choose, since it ends in a random number of 64 bits.
+var segmentName = regexp.MustCompile(`^[0-9a-f]+-[0-9a-f]+-[0-9a-f]{15,16}$`)
+
+// hasSegment tells a cache's disk that has lost its marks, as one does that is emptied while the cache writes to it.
+func hasSegment(dir string) bool {
+	entries, _ := os.ReadDir(filepath.Join(dir, "segments")) // listCopies reports its error
+	return slices.ContainsFunc(entries, func(e fs.DirEntry) bool { return segmentName.MatchString(e.Name()) })
 }
 
 // listCopies returns the files at or below some names in dir. It refuses one that no server wrote, as is any if none has used dir.
