@@ -12,7 +12,8 @@ of how each shows that a program gave up on a read, since ROOT and shell pipelin
 | | Break the connection, and see what is asked again | Rests on one client's recovery, and breaks the other requests too. |
 | | **Keep the answer back and send `kXR_wait`** | Chosen. A live request is sent again, and gets the bytes from memory. Without this, XRootD's Python client with `timeout=5` and a stall of 7 s committed 0 bytes of 10. |
 | FUSE | Fail every interrupted read | Tracing makes `SIGCHLD` interrupt too, and `fread` does not retry. |
-| | **Look at the reader's pending signals; give `EINTR` if the read was held up, and clear that when it is asked again** | Chosen. It is HTTP's rule for a range that is dropped and asked for again. |
+| | Look at the reader's pending signals; give `EINTR` if the read was held up, and clear that when it is asked again | Chosen at first, as HTTP's rule for a dropped range. It [committed wrong results](promises-columns.md). |
+| | **The same, and never clear it** | Chosen. |
 
 The wait is one second and not none: XrdCl resends and times out on one thread's ticks, so with none both could fall in the same tick. A late answer so costs up to 2 s.
 An answer must be whole in memory to be kept back. Clients are told limits under which a vector has at most 32 MiB.
@@ -54,4 +55,4 @@ One file of 1 GB behind a link of 1 Gb/s, three runs each; warm figures are from
 | Cold, a loop that reads for at most 5 s (one run) | Commits 1,004,993,085 bytes | **Commits 569,376,768** |
 
 It wins on bytes, and loses on the last row. A program with a generous deadline of its own is right under 0.6, and would be silently short with no change of its user's. No read is left, so no rule on reads can see it.
-So whole copies stay the default. `--columns`, which no such program has, implies `--stream=file`.
+So whole copies stay the default. `--columns`, which no such program has, streams paths too, under [a stricter rule](promises-columns.md#a-hint-changed-a-result).
