@@ -54,7 +54,7 @@ The last three rows are within the noise of the mean. Holding stays because it a
 | A rare machine looks for rare jobs before all others (removed) | 1.48 | 1.142 | 0.285 |
 
 Counting GPUs, giving them a market, and adding their queue to each of their jobs' urgency took it from 1.68 (2.59) to 1.49 (1.65), in one step with the bar above. Those were not timed apart.
-Waits cannot fall much further at this size: three caches at 0.8 of their rate, each a shared queue, would keep about 0.19 of the slots waiting however evenly jobs came.
+Waits cannot fall much further at this size: three caches at 0.8 of their rate, each a shared queue, would by a rough count give 0.19 however evenly jobs came.
 What ends the night now is cold data behind links that are 95% busy, and long jobs that cannot be cut.
 
 ## Choices
