@@ -21,6 +21,11 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Pricing steady cores, and two other causes of bad nights](steady-cores.md)
 - [Priorities among one user's tasks](priority.md)
 - [One vector for cores, memory and disk](resource-vector.md)
+- [Planning by sets of blocks](block-sets.md)
+- [Placing data by day](placing-by-day.md)
+- [A price for each scarce thing](prices.md)
+- [A budget that follows the plan](shared-budget.md)
+- [Stragglers](stragglers.md)
 
 ## The queue and the matchmakers
 
@@ -44,6 +49,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [One user's 400,000 tasks](many-tasks.md)
 - [One judge for failed attempts](retry-policy.md)
 - [Which old releases may run beside this one](old-peers.md)
+- [Several live attempts of the same steps](racing-in-the-log.md)
 
 ## Caches, origins and stores
 
@@ -63,6 +69,15 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Repair, its reserve, and surplus copies](surplus-copies.md)
 - [Rationing the stores' last room](rationing.md)
 - [Turns at the disk](disk-turns.md)
+- [Processor time on the way from an origin to a job](byte-path.md)
+- [A cache on many disks, hard disks and flash](cache-disks.md)
+- [Delivering outputs](delivery.md)
+- [Finding a file's columns, and staging only those](finding-columns.md)
+- [Stores in regions](regional-stores.md)
+- [A cache at a site](site-cache.md)
+- [Blocks of 16 KiB](small-blocks.md)
+- [One store, many disks](store-disks.md)
+- [Uploads in turn, and late ones twice](uploads-in-turn.md)
 
 ## Pilots and jobs
 
@@ -81,6 +96,11 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Mounts are shown whole](mounts.md)
 - [Locks on folders that machines share](shared-folders.md)
 - [A tree that every range copies](copied-trees.md)
+- [Sparse reads against a local disk](fetching-ahead.md)
+- [The tracer finishes the calls that it cuts short](finished-calls.md)
+- [Learning which columns a task reads](learning-columns.md)
+- [A small range is tried whole](small-ranges.md)
+- [One rule for HTTP, xroot and files](three-ways.md)
 
 ## Commands and clients
 
@@ -109,6 +129,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [The model against real processes](model-check.md)
 - [A real peer runs the night](peer-night.md)
 - [The independent check of release 0.7](promises-0.7.md)
+- [An independent check of columns, streams and caches](promises-columns.md)
 
 ## The code
 
