@@ -67,12 +67,27 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 	return resp, err
 }
 
+// checkGPUs refuses to ask a leader of release 0.6 for GPUs, since it would ignore that. It lacks the call that is made here.
+func (c *Client) checkGPUs(ctx context.Context, wanted bool) error {
+	if !wanted {
+		return nil
+	}
+	if _, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{}); err != nil {
+		return fmt.Errorf("ask for GPUs, which need a grid of release 0.7: %w", err)
+	}
+	return nil
+}
+
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	local, err := gather(s.Send, s.Image)
 	if err == nil {
 		err = c.checkKeeping(ctx, s.Spec.GetKeeping())
+	}
+	gpus := s.Spec.GetNeeds().WantsGPUs() || slices.ContainsFunc(s.Spec.GetJobs(), func(j *api.JobSpec) bool { return j.GetNeeds().WantsGPUs() })
+	if err == nil {
+		err = c.checkGPUs(ctx, gpus)
 	}
 	if err != nil {
 		return nil, err
@@ -83,7 +98,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	if p := spec.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}
-	if spec.GetProgram().NeedsNights() && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
+	if (gpus || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
 		// A leader of release 0.6 would give the task to a pilot that does not know the option.
 		spec.Needs = cmp.Or(spec.GetNeeds(), &api.Needs{})
 		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
@@ -147,6 +162,9 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
 	if err == nil {
 		err = c.checkKeeping(ctx, req.GetKeeping())
+	}
+	if err == nil {
+		err = c.checkGPUs(ctx, req.GetNeeds().WantsGPUs())
 	}
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func readCondorFile(name string, given *taskOptions) (o *taskOptions, notes []st
 		}
 		o.Jobs = append(o.Jobs, jobOptions{Args: words{plan.Scripts[i]}, needOptions: needOptions{
 			Cores: ownNeed(given.Cores, job.Cores), Memory: ownNeed(given.Memory, job.Memory), Disk: ownNeed(given.Disk, job.Disk),
-			Time: ownNeed(given.Time, job.Time), Arch: ownNeed(given.Arch, job.Arch),
+			GPUs: ownNeed(given.GPUs, job.GPUs), Time: ownNeed(given.Time, job.Time), Arch: ownNeed(given.Arch, job.Arch),
 		}})
 	}
 	if o.Deliver != "" {

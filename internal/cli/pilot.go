@@ -60,6 +60,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.StringVar(&o.Dir, "dir", "", "the `folder` in which to make one for the jobs, best on a local disk; pilots may share it (default: TMPDIR)")
 	f.StringVar(&o.Name, "name", "", "a `name` that is unique within the site (default: the host's, the process id and random letters)")
 	f.Uint32Var(&o.slots, "slots", 0, "the `cores` to lend (default: all that this process may use)")
+	f.StringVar(&o.GPUs, "gpus", "", "lend `N` of the GPUs that CUDA_VISIBLE_DEVICES names, or all of them with auto (default: none)")
 	f.Var(&o.memory, "memory", "the memory to lend (default: 95% of what this process may use)")
 	f.Var(&o.disk, "disk", "the disk space to lend (default: 80% of what is free in --dir)")
 	f.StringArrayVar(&o.Tags, "tag", nil, "a `tag` that jobs can ask for with --require; may repeat")

@@ -138,6 +138,9 @@ func describeNeeds(n *api.Needs) string {
 	r := n.GetResources()
 	text := fmt.Sprintf("%s, %s of memory, %s of disk",
 		counted(r.GetCores(), "core"), roundSize(r.GetMemoryBytes()), roundSize(r.GetDiskBytes()))
+	if n.WantsGPUs() {
+		text += ", " + counted(r.GetGpus(), "GPU")
+	}
 	if n.GetTimeS() > 0 {
 		text += ", at most " + humanSeconds(n.GetTimeS())
 	}

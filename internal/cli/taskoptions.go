@@ -21,6 +21,7 @@ import (
 // needOptions is what one job needs. Each YAML key is also the name of a flag.
 type needOptions struct {
 	Cores    uint32         `yaml:"cores"`
+	GPUs     uint32         `yaml:"gpus"`
 	Memory   units.Size     `yaml:"memory"`
 	Disk     units.Size     `yaml:"disk"`
 	Time     units.Duration `yaml:"time"`
@@ -94,6 +95,7 @@ func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
 		return usage
 	}
 	f.Uint32Var(&o.Cores, "cores", 0, say("`N` cores for one job", "1"))
+	f.Uint32Var(&o.GPUs, "gpus", 0, say("`N` GPUs for one job, which no other job shares", "none"))
 	f.Var(&o.Memory, "memory", say("memory for one job, a `SIZE` such as 4GB or 4GiB", "1GiB a core"))
 	f.Var(&o.Disk, "disk", say("scratch `SIZE` for one job; room for its inputs is added", "1GiB"))
 	f.Var(&o.Time, "time", say("the longest `TIME` of a job's first try, such as 90m; it doubles for each try after one that ran out of it", "no limit"))
@@ -172,11 +174,11 @@ func (o *needOptions) needs() (*api.Needs, error) {
 	}
 	slices.Sort(tags)
 	tags = slices.Compact(tags)
-	if len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
+	if len(tags) == 0 && o.Cores == 0 && o.GPUs == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
 		return nil, nil
 	}
 	return &api.Needs{
-		Resources: &api.Resources{Cores: o.Cores, MemoryBytes: int64(o.Memory), DiskBytes: int64(o.Disk)},
+		Resources: &api.Resources{Cores: o.Cores, Gpus: o.GPUs, MemoryBytes: int64(o.Memory), DiskBytes: int64(o.Disk)},
 		TimeS:     o.Time.Std().Seconds(),
 		EstimateS: o.Estimate.Std().Seconds(),
 		Tags:      tags,

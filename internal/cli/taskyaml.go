@@ -15,7 +15,7 @@ import (
 
 // positiveOptions take 0 to mean that they were not given, so nobody may give it.
 func positiveOptions() []string {
-	return []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "entries-per-step", "cores", "save-every"}
+	return []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "entries-per-step", "cores", "gpus", "save-every"}
 }
 
 var zero = regexp.MustCompile(`^\s*[-+]?(0[xob])?[0_.]+\s*[a-zA-Z]*\s*$`)

@@ -109,6 +109,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		{w.Lack[resource.Cores], fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.Lack[resource.Memory], "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
 		{w.Lack[resource.Disk], "lack disk (it needs " + units.Size(w.Disk).Human() + " with its " + stored + ")", lessDisk},
+		{w.Lack[resource.GPUs], fmt.Sprintf("have too few GPUs (it needs %d)", n.GPUs), "ask for fewer --gpus, or have a site lend some with `tess pilot --gpus`"},
 		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
 		{w.Reclaimable, "may be reclaimed, and it cannot save its progress often enough", "use --checkpoint, --slices or {input}, or name such a site with --site"},

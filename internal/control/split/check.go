@@ -30,6 +30,7 @@ const (
 	maxParts     = 50_000 // whose names fit the 2 MiB that Linux allows a command
 	maxName      = 200
 	maxTags      = 32
+	maxGPUs      = 64
 	maxCores     = 4096
 	maxBytes     = 1 << 50
 )
@@ -177,6 +178,8 @@ func CheckNeeds(n *api.Needs) error {
 	switch {
 	case r.GetCores() > maxCores:
 		return invalid("--cores is %d, and the limit is %d", r.GetCores(), maxCores)
+	case r.GetGpus() > maxGPUs:
+		return invalid("--gpus is %d, and the limit is %d", r.GetGpus(), maxGPUs)
 	case min(r.GetMemoryBytes(), r.GetDiskBytes()) < 0 || max(r.GetMemoryBytes(), r.GetDiskBytes()) > maxBytes:
 		return invalid("--memory and --disk must lie between 0 and %s", units.Size(maxBytes).Human())
 	case !isTime(n.GetTimeS()) || !isTime(n.GetEstimateS()):

@@ -93,10 +93,11 @@ func (t *draft) add(plan *queue.Plan) error {
 	if spec := t.info.GetSpec(); spec.GetSkipFailedPercent() > 0 {
 		t.steps += uint64(queue.CountSteps(spec.GetProgram(), plan))
 	}
+	t.info.WantsGpus = t.info.GetWantsGpus() || plan.GetNeeds().WantsGPUs() || t.info.GetSpec().GetNeeds().WantsGPUs()
 	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
 		task := t.info.GetSpec().GetNeeds()
 		job := queue.Override(task, own).GetResources()
-		t.info.Mixed = job.GetCores() < task.GetResources().GetCores() || job.GetMemoryBytes() < task.GetResources().GetMemoryBytes() || len(own.GetTags()) > 0
+		t.info.Mixed = !task.GetResources().Vector().Slot().Within(job.Vector().Slot()) || len(own.GetTags()) > 0
 	}
 	if t.pager.Size() > split.MaxPlanBytes {
 		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
@@ -137,6 +138,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		t.r = r
 		if err := cmp.Or(plan(r, t), svc.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
 			return earlier, err
+		}
+		if t.info.GetWantsGpus() && !svc.Known(queue.Nights) { // an older leader would run its jobs without them
+			return earlier, frontend.ErrUpgrading
 		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err

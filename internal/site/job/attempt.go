@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/gpu"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
 	"example.org/tess/internal/site/job/inputs"
@@ -60,6 +61,7 @@ type Attempt struct {
 
 	setup    *setup
 	box      *workdir.Box
+	gpus     *gpu.Lease // nil unless it asked for some
 	inputs   inputs.Inputs
 	watcher  *learn.Watcher
 	promised int64         // of the disk, for what it writes
@@ -261,6 +263,9 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if a.opts.Admit != nil {
 		a.meter.Admit(a.opts.Admit)
 	}
+	if err := a.takeGPUs(ctx); err != nil {
+		return err
+	}
 	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.Disk(), 0)
 	a.runner.store.Promise(a.promised)
 	return a.acquire()
@@ -304,6 +309,7 @@ func (a *Attempt) vacate() {
 	if a.box != nil {
 		a.box.Release()
 	}
+	a.gpus.Release()
 	a.setup.held.Release()
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
+	"example.org/tess/internal/site/gpu"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
 	"example.org/tess/internal/site/job/local"
@@ -56,6 +57,8 @@ type Config struct {
 	// StreamSlack and StopSlack lengthen the stalls of a read, and the stops of a program, that spoil a run. They are
 	// for tests of other things, which a starved machine would otherwise fail.
 	StreamSlack, StopSlack time.Duration
+	// GPUs may be nil, if the machine lends none.
+	GPUs *gpu.Pool
 	// CVMFS says where each repository on offer is.
 	CVMFS map[string]string
 	// Apptainer is the full path of the program that runs images, if there is one.

@@ -149,7 +149,7 @@ func (a *Attempt) park() {
 	if a.box == r.Box {
 		a.box = nil
 	}
-	if !a.opts.Notice.given() && r.ReadyForAnother() {
+	if !a.opts.Notice.given() && a.gpus == nil && r.ReadyForAnother() { // its GPUs go to the next job
 		a.runner.parking.Add(p)
 	} else {
 		a.runner.parking.End(p)

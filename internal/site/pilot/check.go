@@ -51,6 +51,9 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 		finding("memory", nil, "jobs are held to theirs by control groups"),
 		finding("test job", p.tryJob(ctx), "a program in the job's folder ran and wrote its output"),
 	}
+	if total.GetGpus() > 0 {
+		found[0].Detail += fmt.Sprintf(", %d of its GPUs", total.GetGpus())
+	}
 	if total.GetMemoryBytes() < int64(units.GiB) || total.GetDiskBytes() < int64(units.GiB) {
 		found[0] = Finding{"lends", Limited, found[0].Detail + ": too little for a job with the default needs"}
 	}

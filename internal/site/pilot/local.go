@@ -2,6 +2,7 @@ package pilot
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -37,6 +38,7 @@ func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
 	}
 	defer os.Remove(scratch)
 	cfg := Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true, oneJob: true}
+	cfg.GPUs = fmt.Sprint(r.Job.GetBinding().GetNeeds().GetResources().GetGpus())
 	for _, tag := range r.Job.GetBinding().GetNeeds().GetTags() {
 		// The job's author names the repository, never a folder of this machine.
 		if repo, ok := strings.CutPrefix(tag, api.CVMFSTag); ok && !strings.Contains(repo, "=") {

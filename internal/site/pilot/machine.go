@@ -41,6 +41,9 @@ func (p *Pilot) inspect() error {
 	if total.MemoryBytes, total.DiskBytes, err = p.toLend(); err != nil {
 		return err
 	}
+	if total.Gpus, err = p.findGPUs(); err != nil {
+		return err
+	}
 
 	tags := slices.Concat(cfg.Tags, []string{api.ArchTag + runtime.GOARCH}, api.BuildTags())
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.boxes.Isolation() == nil); err != nil {

@@ -21,6 +21,7 @@ import (
 	"example.org/tess/internal/platform/dirlock"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/fence"
+	"example.org/tess/internal/site/gpu"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
@@ -36,6 +37,7 @@ type Config struct {
 	Name string
 	// Lend is what jobs may use. Zero fields are taken from the machine.
 	Lend        *api.Resources
+	GPUs        string // how many to lend; see gpu.Find
 	Tags        []string
 	Mounts      []string
 	Hide        []string // from jobs, besides Dir
@@ -77,6 +79,7 @@ type Pilot struct {
 	log     *slog.Logger
 	folder  *folder
 	boxes   *sandbox.Host
+	gpus    *gpu.Pool
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
@@ -185,7 +188,7 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 	}
 	defer p.runner.Close()
 	total := p.machine.GetTotal()
-	p.log.Info("asking for work", "region", p.uplink.region, "cores", total.GetCores(),
+	p.log.Info("asking for work", "region", p.uplink.region, "cores", total.GetCores(), "gpus", total.GetGpus(),
 		"memory", units.Size(total.GetMemoryBytes()).Human(), "disk", units.Size(total.GetDiskBytes()).Human())
 	return newLoop(p).run(ctx)
 }
@@ -195,7 +198,7 @@ func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, dir
 		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
 		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
-		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,
+		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
 	})
 }
 

@@ -214,6 +214,9 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 	if t.Image != "" {
 		plan = append(plan, mount{Source: t.Image, Target: imageRoot})
 	}
+	for _, path := range t.Devices {
+		plan = append(plan, mount{Kind: device, Source: path, Target: "/dev/" + filepath.Base(path)})
+	}
 	plan, err = c.makeDirs(plan)
 	if err == nil && c.isolated {
 		err = c.bound.watch(plan, c.dir)

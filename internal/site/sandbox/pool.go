@@ -28,12 +28,15 @@ type Tenant struct {
 	Image string
 	// Software is shown as Mounts are, but in place of whatever the host has at each path. That needs isolation.
 	Software map[string]string
+	// Devices are shown in /dev, each under its last name.
+	Devices []string
 	// Fuse asks for a FUSE mount; see ServeFuse.
 	Fuse bool
 }
 
 func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && t.Fuse == o.Fuse && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts)
+	return t.User == o.User && t.Image == o.Image && t.Fuse == o.Fuse && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts) &&
+		slices.Equal(t.Devices, o.Devices)
 }
 
 // A hostFault is an error that any job would have met.

@@ -19,6 +19,7 @@ import (
 // Job is one queued job.
 type Job struct {
 	Cores        uint32
+	GPUs         uint32
 	Memory, Disk units.Size
 	Time         units.Duration
 	Image        string // a local path, or one under /cvmfs
@@ -92,16 +93,9 @@ func readKeywords() map[string]setter {
 		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),
 		"notification":            setNotification,
 		"getenv":                  oneOf("name the variables under environment, with $ENV(NAME)", "false", "no"),
-		"request_gpus":            oneOf("ask for such machines with --require TAG", "0"),
 
-		"request_cpus": func(j *Job, v string) error {
-			n, err := strconv.ParseUint(v, 10, 32)
-			j.Cores = uint32(n)
-			if err != nil {
-				return fmt.Errorf("%q is not a whole number", v)
-			}
-			return nil
-		},
+		"request_cpus":             func(j *Job, v string) (err error) { j.Cores, err = parseWhole(v); return err },
+		"request_gpus":             func(j *Job, v string) (err error) { j.GPUs, err = parseWhole(v); return err },
 		"request_memory":           func(j *Job, v string) (err error) { j.Memory, err = parseSize(v, "M"); return err },
 		"request_disk":             func(j *Job, v string) (err error) { j.Disk, err = parseSize(v, "K"); return err },
 		"allowed_execute_duration": setSeconds,
@@ -121,6 +115,14 @@ const (
 	streamNote  = "stream_output, stream_error: tess logs --follow shows both as they come"
 	accountNote = "accounting: usage counts under your own name and groups"
 )
+
+func parseWhole(v string) (uint32, error) {
+	n, err := strconv.ParseUint(v, 10, 32)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a whole number", v)
+	}
+	return uint32(n), nil
+}
 
 func setNotification(j *Job, v string) error {
 	if strings.EqualFold(v, "never") {

@@ -116,6 +116,7 @@ class Needs(TypedDict, total=False):
     image: Word
     env: Mapping[str, str]
     cores: int
+    gpus: int
     memory: str
     disk: str
     time: str

@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/gpu"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/job/plan"
@@ -55,6 +56,9 @@ func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) sandbox.Command {
 	for _, path := range append(temporary, l.binds(box.Shown())...) {
 		args = append(args, "--bind", path)
 	}
+	if l.Binding.GetNeeds().WantsGPUs() { // Apptainer adds its folder to the image's LD_LIBRARY_PATH
+		args = append(args, "--bind", gpu.Driver, "--bind", gpu.Libraries+":/.singularity.d/libs")
+	}
 	cmd.Env = append(slices.Clone(cmd.Env), l.imageEnv(box, cmd)...)
 	cmd.Args, cmd.Contained = slices.Concat(args, []string{image}, cmd.Args), true
 	return cmd
@@ -66,7 +70,7 @@ func (l Launcher) binds(shown []string) []string {
 	software := l.Binding.GetSoftware()
 	return slices.DeleteFunc(slices.Clone(shown), func(path string) bool {
 		asked := path == shown[0] || strings.HasPrefix(path, Repositories) || path == software.GetPath() || path == software.GetPythonPath()
-		return !asked && !isVacant(l.Root, path)
+		return strings.HasPrefix(path, gpu.Driver+"/") || !asked && !isVacant(l.Root, path)
 	})
 }
 
