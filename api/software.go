@@ -39,7 +39,7 @@ func CheckSoftwarePath(at string) error {
 		return fmt.Errorf("software cannot be shown at %.200q: that must be a clean absolute path, without colons or commas", at)
 	}
 	top, _, _ := strings.Cut(at[1:], "/")
-	if slices.Contains([]string{"proc", "sys", "dev", "etc", "job", "job-image"}, top) ||
+	if slices.Contains([]string{"proc", "sys", "dev", "etc", "job", "job-image", "job-gpu"}, top) ||
 		slices.Contains([]string{"/", "/usr", "/bin", "/sbin", "/lib", "/lib64", "/tmp", "/var", "/var/tmp"}, at) {
 		return fmt.Errorf("software cannot be shown at %s, which jobs need for themselves", at)
 	}

@@ -241,6 +241,9 @@ func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []
 // For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
 // A file with no Name replaces what was sent from its path, or else the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
+	if err := c.checkGPUs(ctx, req.GetNeeds().WantsGPUs()); err != nil {
+		return nil, err
+	}
 	req = proto.CloneOf(req)
 	if len(send) == 0 {
 		return c.control(ctx, req)

@@ -93,7 +93,7 @@ func (t *draft) add(plan *queue.Plan) error {
 	if spec := t.info.GetSpec(); spec.GetSkipFailedPercent() > 0 {
 		t.steps += uint64(queue.CountSteps(spec.GetProgram(), plan))
 	}
-	t.info.WantsGpus = t.info.GetWantsGpus() || plan.GetNeeds().WantsGPUs() || t.info.GetSpec().GetNeeds().WantsGPUs()
+	t.info.WantsGpus = t.info.GetWantsGpus() || plan.GetNeeds().WantsGPUs()
 	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
 		task := t.info.GetSpec().GetNeeds()
 		job := queue.Override(task, own).GetResources()
@@ -139,6 +139,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		if err := cmp.Or(plan(r, t), svc.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
 			return earlier, err
 		}
+		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		if t.info.GetWantsGpus() && !svc.Known(queue.Nights) { // an older leader would run its jobs without them
 			return earlier, frontend.ErrUpgrading
 		}

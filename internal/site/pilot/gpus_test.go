@@ -96,12 +96,19 @@ func TestAJobInAnImageHasItsGPU(t *testing.T) {
 	}
 	g := gpuGrid(t)
 	startPilot(t, g, "lender", "--gpus", "auto")
-	build := exec.CommandContext(t.Context(), "sh", "-ec", `mkdir -p root/etc root/dev root/proc root/tmp; cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root`)
+	build := exec.CommandContext(t.Context(), "sh", "-ec", `mkdir -p root/etc root/dev root/proc root/tmp; cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root
+		HOME=$PWD apptainer --silent build --sandbox built root
+		echo 'export LD_LIBRARY_PATH=/own' >built/.singularity.d/env/90-environment.sh`)
 	build.Dir = g.Work
 	must(t, build.Run())
-	task := g.Run("submit", "--wait", "--gpus", "1", "--image", "root", "--", "/bin/sh", "-c", showGPUs)
-	if got := g.Run("logs", "--stdout", task); got != "GPU-2-x nvidia-uvm nvidia2 nvidiactl driver" {
-		t.Errorf("it saw %q", got)
+	for _, c := range []struct{ image, env, kept string }{
+		{"root", "A=1", ""}, {"built", "A=1", "/own"}, {"root", "LD_LIBRARY_PATH=/task", "/task"}, {"built", "LD_LIBRARY_PATH=/task", "/task"},
+	} {
+		task := g.Run("submit", "--wait", "--gpus", "1", "--image", c.image, "--env", c.env, "--", "/bin/sh", "-c", showGPUs+"; echo $LD_LIBRARY_PATH")
+		got, search, _ := strings.Cut(g.Run("logs", "--stdout", task), "\n")
+		if got != "GPU-2-x nvidia-uvm nvidia2 nvidiactl driver" || !strings.HasPrefix(search, c.kept) {
+			t.Errorf("%v saw %q, and would look in %q", c, got, search)
+		}
 	}
 }
 

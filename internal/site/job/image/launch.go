@@ -27,6 +27,9 @@ import (
 // Repositories is where jobs find those of CVMFS.
 const Repositories = "/cvmfs/"
 
+// lentLibraries is the folder that Apptainer adds to an image's or a task's LD_LIBRARY_PATH.
+const lentLibraries = "/.singularity.d/libs"
+
 // A Launcher has Apptainer run a job's programs in its image.
 type Launcher struct {
 	Apptainer string // the program's full path
@@ -54,10 +57,13 @@ func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) sandbox.Command {
 	// By itself Apptainer binds the temporary folders only if the image has them.
 	temporary := slices.DeleteFunc([]string{"/tmp", "/var/tmp"}, func(path string) bool { return missing(path) || !isVacant(l.Root, path) })
 	for _, path := range append(temporary, l.binds(box.Shown())...) {
+		if name, ok := strings.CutPrefix(path, gpu.Libraries+"/"); ok {
+			path += ":" + lentLibraries + "/" + name
+		}
 		args = append(args, "--bind", path)
 	}
-	if l.Binding.GetNeeds().WantsGPUs() { // Apptainer adds its folder to the image's LD_LIBRARY_PATH
-		args = append(args, "--bind", gpu.Driver, "--bind", gpu.Libraries+":/.singularity.d/libs")
+	if l.Binding.GetNeeds().WantsGPUs() && isVacant(l.Root, "/.singularity.d/env") { // a plain tree sets no variables
+		cmd.Env = append([]string{"LD_LIBRARY_PATH=" + lentLibraries}, cmd.Env...)
 	}
 	cmd.Env = append(slices.Clone(cmd.Env), l.imageEnv(box, cmd)...)
 	cmd.Args, cmd.Contained = slices.Concat(args, []string{image}, cmd.Args), true
@@ -69,8 +75,9 @@ func (l Launcher) Wrap(box *workdir.Box, cmd sandbox.Command) sandbox.Command {
 func (l Launcher) binds(shown []string) []string {
 	software := l.Binding.GetSoftware()
 	return slices.DeleteFunc(slices.Clone(shown), func(path string) bool {
-		asked := path == shown[0] || strings.HasPrefix(path, Repositories) || path == software.GetPath() || path == software.GetPythonPath()
-		return strings.HasPrefix(path, gpu.Driver+"/") || !asked && !isVacant(l.Root, path)
+		asked := path == shown[0] || strings.HasPrefix(path, Repositories) || strings.HasPrefix(path, gpu.Driver+"/") ||
+			path == software.GetPath() || path == software.GetPythonPath()
+		return !asked && !isVacant(l.Root, path)
 	})
 }
 
