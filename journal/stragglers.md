@@ -14,7 +14,7 @@ Release 0.6's planner, `--full-size --scale 8`. When the last attempt of each ki
 | 4 | 1.38 | 1.63 | 1.33 | **1.79** |
 
 **So the guess was wrong for that planner at that size:** no night ended on a slow machine. Four jobs shared one GPU, and streaming jobs sat all night behind a small region's link.
-It became right once GPUs were counted and columns staged. Then all six nights below ended on slow machines. To work on this before then, links were made 20 times as fast and GPUs, caches' rates and sites' links were taken out:
+It became right once GPUs were counted and columns staged. Then the six nights below ended at 1.75 on average, as did their last attempts on slow machines. To work on this before then, links were made 20 times as fast and GPUs, caches' rates and sites' links were taken out:
 at 4,000 slots that night took 1.255 (1.43) of the unchanged bound, and 0.982 (1.01) with the first version of these remedies, on seeds 1 to 6.
 
 ## What it gains
@@ -33,6 +33,12 @@ Only the first row is beyond the noise. The last three have equal machines, and 
 
 At 8,000 slots losers took 0.16% of slot time, and 69 racers gave way to other work. Small tasks' waits, the worst user's turnaround and the planner's time did not get worse by more than 1%.
 At 1,000 slots small tasks' worst extra wait was 28.5 s against 25.7 on these seeds, and 31.0 against 31.6 on seeds 1 to 36.
+
+Each remedy alone, with learned speeds, on the six nights of 8,000 slots. Each leaves a bad night that the others mend.
+
+| None | Placing late jobs by speed | Moving | Racing | All |
+|---|---|---|---|---|
+| 1.747 (2.00) | 1.591 (2.02) | 1.498 (1.88) | 1.522 (2.20) | 1.305 (1.38) |
 
 ## What was learned on the way
 

@@ -30,7 +30,7 @@ func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
 		"time": {resource.Vector{Memory: 16e9, Disk: 100e9}, 3600}, "a little time": {resource.Vector{Memory: 16e9, Disk: 100e9}, 5*3600 - 0.5},
 	} {
 		cfg := &Config{Cycle: units.Duration(time.Second), Pilot: PilotConfig{Cores: 4, Memory: 16e9, Time: units.Duration(12 * time.Hour)}}
-		f := &Factory{policy: policy{cfg: cfg}, demand: demand(func(req *api.OfferRequest) bool {
+		f := &Factory{policy: policy{ledger: &ledger{}, cfg: cfg}, demand: demand(func(req *api.OfferRequest) bool {
 			total := req.GetMachine().GetTotal()
 			return total.GetMemoryBytes() >= 10e9 && least(total.GetDiskBytes(), 1e9) == 1e9 && req.GetTimeS() >= 5*3600
 		})}
@@ -67,7 +67,7 @@ func TestAFactoryOffersEitherProcessorUntilItKnows(t *testing.T) {
 		file, seen []string
 		amd        bool
 	}{{nil, nil, true}, {[]string{arm}, nil, false}, {nil, []string{arm}, false}} {
-		f := &Factory{policy: policy{cfg: &Config{tags: c.file}}, seen: experience{tags: c.seen}}
+		f := &Factory{policy: policy{ledger: &ledger{}, cfg: &Config{tags: c.file}}, seen: experience{tags: c.seen}}
 		if tags := f.request(true, 1, "").GetMachine().GetTags(); slices.Contains(tags, amd) != c.amd || !slices.Contains(tags, arm) {
 			t.Errorf("%+v: it offers %q", c, tags)
 		}
@@ -75,7 +75,7 @@ func TestAFactoryOffersEitherProcessorUntilItKnows(t *testing.T) {
 }
 
 func TestAFactoryOfOlderPilotsOffersItsOwnBuildsTagsOnlyInTrials(t *testing.T) {
-	f := &Factory{policy: policy{cfg: &Config{}}, demand: demand(func(req *api.OfferRequest) bool {
+	f := &Factory{policy: policy{ledger: &ledger{}, cfg: &Config{}}, demand: demand(func(req *api.OfferRequest) bool {
 		return slices.Contains(req.GetMachine().GetTags(), api.SafeguardsTag)
 	})}
 	run := func(cycles int, tags ...string) (started int) {
