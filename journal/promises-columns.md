@@ -32,6 +32,8 @@ Fetches were counted by 16 KiB block in the origins' logs. The lease was 3 s.
 | Disks may be renamed or added, and only a lost one's files are fetched again | Held. |
 | What is held needs no origin; `dataset warm` brings a dataset; each disk is within its size at the end | Held. |
 
+After the mends, all four runs passed on two new seeds: 2,429 jobs, and 118 faults in the runs of faults. A reader that was made to end early was noticed.
+
 Not checked: that bound jobs' blocks are not evicted, cut links, that copies by day give way to jobs, streams with `--checkpoint` or `--stay-up`, and real caches of 0.4 or 0.5.
 
 ## An interrupted read was cleared by any later one
