@@ -222,7 +222,13 @@ func listName(subfolder string) string { return ".tess-lists/" + subfolder }
 func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned) (names []string, err error) {
 	id := storeclient.ID{Key: c.GetStored().GetObject(), Hash: parcel.HashFrom(c.GetStored().GetManifestHash())}
 	from := func(offset, length int64) (io.ReadCloser, error) {
-		return t.fetch(ctx, id, c.GetHolders(), offset, length)
+		r := &resuming{offset: offset, length: length, patience: t.patience(), moved: t.moved, open: func(offset, length int64, patience time.Duration) (io.ReadCloser, error) {
+			return t.fetch(ctx, id, c.GetHolders(), offset, length, patience)
+		}}
+		if err := r.reopen(); err != nil {
+			return nil, err
+		}
+		return r, nil
 	}
 	if object, openErr := t.shelf.Open(ctx, id); openErr == nil {
 		defer object.Close()
@@ -306,7 +312,7 @@ func isCut(f destination.File) (bool, error) {
 }
 
 // fetch reads an object from another store, for a destination that none of its holders can reach.
-func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset, length int64) (_ io.ReadCloser, failure error) {
+func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string, offset, length int64, patience time.Duration) (_ io.ReadCloser, failure error) {
 	token := c.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: id.Key})
 	for _, name := range holders {
 		req, err := http.NewRequestWithContext(ctx, http.MethodGet,
@@ -316,7 +322,7 @@ func (c *Courier) fetch(ctx context.Context, id storeclient.ID, holders []string
 		}
 		auth.SetBearer(req, token)
 		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
-		resp, err := c.peers.Do(req, c.patience())
+		resp, err := c.peers.Do(req, patience)
 		if err == nil && resp.StatusCode == http.StatusPartialContent {
 			return resp.Body, nil
 		} else if err == nil {
