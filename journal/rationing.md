@@ -42,3 +42,6 @@ Three users with outputs of 0.4% of the stores each still filled them (2393). Th
 The capability names the output's owner. A store counts in memory what it has taken from each, and takes every deleted byte off everybody's count, so the count is never too high and needs no index. Its multiple is 38, not 19:
 with the same one, the store would stop a user just before the leader does, and their last job would hang in its upload with nothing to say why. A restart or other users' deletions make it lenient again.
 In the package's test, 300 such outputs for a room of 250 left a fourth user 26 outputs of 1 kB without the rule, and all 40 with it. The tester's own run was not repeated.
+
+That test then failed about one run in four. I first blamed uploads that measured the same room together, which was a fault but not this one. An output that one store had taken and the other refused was a single copy, and repair
+sent it past the ration. Such an object has no receipt, so its repair is now rationed too, until the next survey.

@@ -33,3 +33,12 @@ Still so: a group of one or two matchmakers needs all stores but one to take off
 `e2e.TestOutputsCommitAndAreReadWithinTheirRegion` writes 80 MB and reads it in a chained task, with under 10 MB on the link. When the cache took its turn at the link's cap for its own region's store, the chain did not end in two minutes.
 The scenario `faults` has no regional stores and must stay as it is, so `regional-faults` was added beside it.
 
+All replays ran at about 50 slots on a saturated machine, so their times mean little. `regional-faults` broke no promise on seeds 11 and 4712, nor `skims` on 4711 (1.56 times its bound).
+`skims 11 --scale 0.05 --data 0.3` has a region with a link of 56 kB/s, and was run five times as the code changed:
+
+| Run | Result |
+|---|---|
+| First | Stopped after 900 s with three jobs left. Outputs [waited behind a part](uploads-in-turn.md). |
+| Second | 1.11 times the bound, before deliveries were replayed. **P4 was broken:** that region fetched 5% of its bytes twice, with its link full both ways. I suspected the greetings, and did not prove it. |
+| Third and fourth | All jobs committed, but deliveries from that region never ended. A store that fetched an output for delivery began again at each silence. |
+| Fifth, with such fetches resuming | No promise broken, with 2.1% fetched twice. 1.84 times the bound, and 1.56 to the last delivery. One job was alone for the last two minutes. |

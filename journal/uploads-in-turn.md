@@ -21,7 +21,7 @@ There are now three queues: for the region, the centre and other regions.
 
 Order within a pilot gives a leaving machine no more of the link. More connections would, but only by a factor. Stores could stop reading other uploads, but sockets hold megabytes and three stores would have to agree.
 So pilots with a backlog call one store once a second, and pause while one of them has said that it is leaving. Nothing depends on that store's answer, and a pause is bounded, so a lying site costs its region at most a quarter of the time.
-With five other machines and uploads of 1.5 MB, each had sent under half when the leaving one was done. Without the pause they had sent all.
+With five other machines and uploads of 1.5 MB, each had sent under half when the leaving one was done. Without the pause one had sent all.
 
 It does not ask whether the leaving machine needs the help, or can fill the link. A slow one can idle a fast link for the length of its notice.
 

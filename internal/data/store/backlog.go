@@ -37,6 +37,7 @@ type entry struct {
 	lack  lack
 	due   time.Time // zero for one that has not been tried
 	tries int
+	owner string // of an upload that no other store took: it has no receipt, so its repair is rationed as it was
 }
 
 func (b *backlog) add(e entry) {
@@ -135,12 +136,12 @@ func (b *backlog) counts() [lacks]int {
 	return counts
 }
 
-// tries is how often an object's repair has been tried.
-func (b *backlog) tries(id packs.ID) int {
+// entry returns an object's entry, or the zero one.
+func (b *backlog) entry(id packs.ID) entry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if e := b.entries[id]; e != nil {
-		return e.tries
+		return *e
 	}
-	return 0
+	return entry{}
 }

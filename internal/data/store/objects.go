@@ -108,7 +108,7 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 		return "", err
 	}
 	if copyErr != nil {
-		s.backlog.add(entry{id: id, lack: secondCopy})
+		s.backlog.add(entry{id: id, lack: secondCopy, owner: ownerOf(ctx)})
 	}
 	return receipt, copyErr
 }
@@ -180,7 +180,7 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	}
 	receipt, err := s.secondCopy(beat.Follow(r.Context()), shipment{id, m.Size, packs.Once, s.opener(id, beat.Watch)})
 	if err != nil {
-		s.backlog.add(entry{id: id, lack: secondCopy})
+		s.backlog.add(entry{id: id, lack: secondCopy, owner: ownerOf(r.Context())})
 		return nil, err
 	}
 	return s.stored(beat.Follow(r.Context()), id, m, holdings, receipt)

@@ -20,30 +20,35 @@ const rationMultiple = 2 * api.RoomMultiple
 type ration struct {
 	mu      sync.Mutex
 	taken   map[string]int64
+	pending int64 // of those, the bytes that are not stored yet
 	removed int64 // as the disk had counted them
 }
 
-// take counts an object, unless that is too much for its user.
-func (r *ration) take(user string, size int64, usage packs.Usage) bool {
+// take counts an object, unless that is too much for its user. It measures under its lock, or uploads that come together would each be given the same room.
+func (r *ration) take(user string, size int64, measure func() (packs.Usage, error)) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	usage, _ := measure() // the write reports a disk that cannot be measured
 	if gone := usage.Removed - r.removed; gone > 0 {
 		for name := range r.taken {
 			r.add(name, -gone)
 		}
 		r.removed = usage.Removed
 	}
-	if had := r.taken[user]; had > 0 && (had+size)/rationMultiple > usage.Free-usage.Arriving-size && size <= usage.Free {
+	if had := r.taken[user]; had > 0 && (had+size)/rationMultiple > usage.Free-max(usage.Arriving, r.pending)-size && size <= usage.Free {
 		return false
 	}
 	r.add(user, size)
+	r.pending += size
 	return true
 }
 
-func (r *ration) giveBack(user string, size int64) {
+func (r *ration) settle(user string, size int64, stored bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.add(user, -size)
+	if r.pending -= size; !stored {
+		r.add(user, -size)
+	}
 }
 
 func (r *ration) add(user string, bytes int64) {
@@ -79,15 +84,13 @@ func (s *server) rationed(owner string, id packs.ID, size int64, put func() erro
 	if owner == "" {
 		return put()
 	}
-	usage, err := s.disk.Usage()
-	if _, absent := s.disk.Find(id); absent == nil || err != nil {
+	if _, absent := s.disk.Find(id); absent == nil {
 		return put()
 	}
-	if !s.ration.take(owner, size, usage) {
+	if !s.ration.take(owner, size, s.disk.Usage) {
 		return refuse(http.StatusInsufficientStorage, "the last of the store's room is kept for users who store less")
 	}
-	if err = put(); err != nil {
-		s.ration.giveBack(owner, size)
-	}
+	err := put()
+	s.ration.settle(owner, size, err == nil)
 	return err
 }

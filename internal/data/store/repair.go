@@ -111,7 +111,7 @@ func (s *server) repairBacklog(ctx context.Context) error {
 		})
 		err := repair{s, v, copies, false}.batch(ctx, ids, func(i int, left *entry) {
 			if left != nil {
-				left.tries = entries[i].tries + 1
+				left.tries, left.owner = entries[i].tries+1, entries[i].owner
 				left.due = time.Now().Add(min(retryAfter<<min(left.tries, 16), s.Directory().Lease()/2))
 			}
 			s.backlog.settle(entries[i], left)
@@ -242,6 +242,10 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 // Until it has been tried for some time, it goes no further than a store that may only be restarting: a copy that has crossed a link never comes back.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
+	known := r.backlog.entry(id)
+	if !r.verifies { // a survey may be making up for a loss
+		ctx = context.WithValue(ctx, ownerKey{}, known.owner)
+	}
 	peers, furthest := placement.BySpeed(r.partners(id.Key), r.outrunByNeighbour), placement.Foreign
 	for i, peer := range peers {
 		name, distance := peer.GetName(), placement.To(peer, r.Region)
@@ -264,7 +268,7 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 			}
 			failure, awaited = fmt.Errorf("copy %s to %s: %w", id.Key, name, err), liveness.Status(err) != http.StatusInsufficientStorage
 		}
-		if awaited && r.backlog.tries(id) < nearTries {
+		if awaited && known.tries < nearTries {
 			furthest = distance
 		}
 	}
