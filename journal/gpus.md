@@ -24,3 +24,5 @@ leader is newer, and the leader refuses until `queue.Nights` and marks the task 
 format. A 0.6 pilot lends none, so no such job fits it.
 
 **Tested with** fake devices and a fake `nvidia-smi`, on a running grid, with real Apptainer.
+No machine with a GPU could be had in two tries, so **no CUDA program has run in the sandbox**. Whether the real driver is content
+with these three kinds of device file, and with the tracer and the seccomp filter, is the first thing to check on one.
