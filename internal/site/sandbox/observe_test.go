@@ -387,7 +387,7 @@ func TestAWriteThatOnlyTracingCutsShortMustBeFinished(t *testing.T) {
 import fcntl, os, signal, sys, termios
 data = bytes(1 << 20)
 if not os.fork():
-    while int.from_bytes(fcntl.ioctl(1, termios.FIONREAD, bytes(4)), "little") < 1 << 16: pass
+    while int.from_bytes(fcntl.ioctl(1, termios.FIONREAD, bytes(4)), "little") < fcntl.fcntl(1, fcntl.F_GETPIPE_SZ): pass
     os.system("(sleep 0.2; : >gone) >&- &"); os._exit(0)
 `+write+`' || : >failed; } | { until [ -e gone ]; do :; done; cat >/dev/null; }; ls`)
 			if !seen.isJust(want...) || want == nil && out != "gone" {
