@@ -78,6 +78,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Blocks of 16 KiB](small-blocks.md)
 - [One store, many disks](store-disks.md)
 - [Uploads in turn, and late ones twice](uploads-in-turn.md)
+- [The stores' CPU for a gigabyte](store-cpu.md)
 
 ## Pilots and jobs
 
@@ -101,6 +102,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Learning which columns a task reads](learning-columns.md)
 - [A small range is tried whole](small-ranges.md)
 - [One rule for HTTP, xroot and files](three-ways.md)
+- [GPUs: device files in the sandbox, and the batch system's word](gpus.md)
 
 ## Commands and clients
 
