@@ -96,3 +96,17 @@ And it tries every congested pilot at every `Match`, which the model called afte
 | Starving small users | Every run reports small tasks' wait, and the worst user's turnaround over fair share. |
 | Free loans, origins or retries | Loans take both links and the lender's rate. `night` in the JSON counts bytes from origins, between regions, served and uploaded, repeats included. |
 | Turning off checksums or fsync | A replay runs the product as it ships, and checks every answer and promise in the run that it times. |
+
+## More figures of release 0.6
+
+On seeds from 9001:
+
+| Also, for one night | `columns` | `skims` | `heavy-night` | `heavy-night --full-size` |
+|---|---|---|---|---|
+| 90% and 99% of the work done, over the bound | 1.08, 1.77 | 1.08, 2.62 | 1.32, 1.54 | 1.09, 1.43 |
+| Bound slot time stalled, % | 12 | 1.5 | 34 | 19 |
+| Bytes in over bytes read, % | 24 | 7.9 | 17 | 13.5 |
+| Medium tasks' turnaround over fluid fair share | 1.6 | 1.7 | 5.4 | 3.4 |
+| A small task's extra wait at p99, in minutes | 177 | 30 | 255 | 34 |
+
+The first three columns are for 1,000 slots. A full-size run took 87 minutes of one core on a busy machine, and 11 GB with `GOMEMLIMIT=11500MiB`.
