@@ -132,6 +132,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [A real peer runs the night](peer-night.md)
 - [The independent check of release 0.7](promises-0.7.md)
 - [An independent check of columns, streams and caches](promises-columns.md)
+- [An independent check of the promises about outputs](promises-outputs.md)
 
 ## The code
 

@@ -46,3 +46,7 @@ These verdicts come from reading the changes.
 | The leader's tests of races | Their verdicts are as strict, and waits still count in leases, now of 2 s. They no longer notice a binding that is offered to the slow pilot itself. |
 | The queue's property tests, and the replay's fence | They allow overlapping attempts only in a race, and have new checks of races. |
 | `TestPromisesHoldForRacesWhileNodesFail` | Stricter by one story, but it runs only in the long check. |
+
+## After the check
+
+`TestDroppingAmongFaultsEndsWithJustTheWantedCopies` has the usual patience again. The tests of races in `dispatch` have their lease of one second again, and fail if the slow pilot is offered other work.

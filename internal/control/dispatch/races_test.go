@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 )
@@ -21,7 +23,7 @@ type straggler struct {
 	fallSilent func()
 }
 
-const raceLease = 2 * time.Second
+const raceLease = time.Second
 
 func straggle(g *grid) straggler { return straggleIn(g, 2) }
 
@@ -38,7 +40,12 @@ func straggleIn(g *grid, steps uint32) straggler {
 	g.t.Cleanup(s.fallSilent)
 	renewing.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			_, _ = s.slow.client.Sync(g.t.Context(), s.slow.request(s.hanging()))
+			resp, _ := s.slow.client.Sync(g.t.Context(), s.slow.request(s.hanging()))
+			for _, b := range resp.GetBindings() {
+				if !proto.Equal(b.Id, s.first.Id) { // its own may be repeated
+					g.t.Errorf("the slow pilot is offered %v", b.Id)
+				}
+			}
 		}
 	})
 	helper := g.pilot("helper")                     // on the same host, so never a racer

@@ -249,7 +249,7 @@ func TestThreeCopiesAreMadeAtOnceAndKept(t *testing.T) {
 func TestDroppingAmongFaultsEndsWithJustTheWantedCopies(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(7, 4))
-	g := newGrid(t, patient(Config{}), "s0", "s0", "s1", "s2")
+	g := newGrid(t, Config{}, "s0", "s0", "s1", "s2")
 	var all []*api.Stored
 	for round := range 6 {
 		all = append(all, g.putMany(round+1, 15)...)
