@@ -103,6 +103,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [A small range is tried whole](small-ranges.md)
 - [One rule for HTTP, xroot and files](three-ways.md)
 - [GPUs: device files in the sandbox, and the batch system's word](gpus.md)
+- [What a trivial job costs](cost-of-a-job.md)
 
 ## Commands and clients
 
