@@ -56,7 +56,7 @@ func (r Room) Share(users []User) map[string]int {
 	jobs := map[string]int{}
 	var growing []User
 	for _, u := range users {
-		if left := r.left(u.Stored); left <= 0 && u.Stored > 0 {
+		if left := r.left(u.Stored); left < max(u.PerJob, 1) && u.Stored > 0 { // the stores might refuse one more output
 			jobs[u.Name] = 0
 		} else if u.PerJob > 0 && uint64(left/u.PerJob) < u.Unended {
 			growing = append(growing, u)
