@@ -200,6 +200,8 @@ func (r *race) faster(ctx context.Context, other *api.Node) (bool, error) {
 	left := took.Seconds() // once all is in buffers, nothing tells how much has arrived
 	if read < r.Size {
 		left *= float64(r.Size-read) / float64(max(read, size))
+	} else if r.progress.idle() < r.LateAfter*3/4 {
+		return false, nil // the last bytes have only just left, and a sample is not synced as they must be
 	}
 	return needs*lead < left, nil
 }
@@ -247,6 +249,13 @@ func (p *Progress) state() (read int64, took time.Duration) {
 		return p.read, p.took
 	}
 	return p.read, p.took + time.Since(p.since)
+}
+
+// idle is the time since the last read.
+func (p *Progress) idle() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.since)
 }
 
 // Aside waits for the transfer's source.
