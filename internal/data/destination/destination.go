@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"path"
 	"strings"
 
@@ -145,6 +146,14 @@ func (f *Folder) compare(ctx context.Context, name string, file parcel.File) err
 // Put makes sure that the folder has a file, and with readBack that all of it has been read from there. Its name lasts after Flush.
 // It fails with parcel.ErrCorrupt only if the bytes that it was given are wrong.
 func (f *Folder) Put(ctx context.Context, file File, readBack bool) error {
+	err := f.put(ctx, file, readBack)
+	if status(err) == http.StatusInternalServerError { // as a server may answer one of two who write a name at once
+		return f.put(ctx, file, readBack)
+	}
+	return err
+}
+
+func (f *Folder) put(ctx context.Context, file File, readBack bool) error {
 	if err := f.Check(ctx, file.File); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
