@@ -23,6 +23,6 @@ An inode seen today says nothing of the day of the read, since a link may have b
 
 - `get` reads every job's plan once more. With 200,000 jobs whose files all have one size, which is the worst case, that took 1.5 s on an overloaded machine. `status`, `wait` and `show` do not pay it.
 - `get` now takes its status and lineage in one call and not two.
-- While their origin does not answer, `get` of copies waits, and then exits 75. At first it refused them, which a fault test caught on a fresh seed. Logging the first verdict would spare later fetches that wait; it is not built.
+- While their origin does not answer, `get` of copies waits, and then exits 75. At first it refused them, which a fault test caught on a fresh seed. Another seed showed the same refusal while their disk was unmounted, which now waits too. Logging the first verdict would spare later fetches that wait; it is not built.
 - Copies are refused too after they have been touched, on S3 and plain WebDAV, and past about 300,000 of them.
 - `logs` and `cat` do not check, and the dataset still lists both names.

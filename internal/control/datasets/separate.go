@@ -38,7 +38,7 @@ func (svc *Service) JudgeEqual(ctx context.Context, equal *api.EqualInputs) erro
 			copies[f.GetPath()], answered[[2]string{origin, f.GetPath()}] = append(copies[f.GetPath()], f), true
 		}
 		for path, missing := range l.missing {
-			answered[[2]string{origin, path}] = missing
+			answered[[2]string{origin, path}] = missing && l.noFolder[path] == "" && l.unproven[path] == "" // its disk may be away
 		}
 	})
 	silent := func(f *api.File) error {

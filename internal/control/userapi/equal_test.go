@@ -70,6 +70,13 @@ func TestCopiesThatAnOriginTellsApartAreFetchedWithAWarning(t *testing.T) {
 	}
 	must(0, g.Start("origin-0"))(t)
 	g.says("they are copies", "get", merged, "again")
+	away := t.TempDir() + "/trial"
+	must(0, os.Rename(g.Archive+"/trial", away))(t)
+	_, err = g.Admin.WithPatience(0).Tasks.Show(t.Context(), &api.ShowRequest{Task: must(strconv.ParseUint(merged, 10, 64))(t), CompareInputs: true})
+	if connect.CodeOf(err) != connect.CodeUnavailable {
+		t.Errorf("while their folder is away: %v", err)
+	}
+	must(0, os.Rename(away, g.Archive+"/trial"))(t)
 
 	// Now it may have been a link when it was read.
 	g.Write(g.Archive, "new", []byte("1\n"))
