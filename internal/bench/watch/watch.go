@@ -7,8 +7,12 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
@@ -33,13 +37,25 @@ func Links(ctx context.Context, log *history.Writer, network *shaper.Network) {
 	}
 }
 
-// ticks are the machine's CPU times so far.
+// ticks are the times so far of the cores that this process may use. Idle cores that it may not would hide saturation.
 func ticks() (busy, all float64) {
-	text, _ := os.ReadFile("/proc/stat")
-	var user, nice, system, idle, wait, irq, soft, steal float64
-	_, _ = fmt.Sscanf(string(text), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &wait, &irq, &soft, &steal)
-	busy = user + nice + system + irq + soft + steal
-	return busy, busy + idle + wait
+	var allowed unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &allowed)
+	stat, _ := os.ReadFile("/proc/stat")
+	return sumTicks(string(stat), allowed.IsSet)
+}
+
+func sumTicks(stat string, allowed func(core int) bool) (busy, all float64) {
+	for line := range strings.Lines(stat) {
+		var name string
+		var user, nice, system, idle, wait, irq, soft, steal float64
+		_, _ = fmt.Sscan(line, &name, &user, &nice, &system, &idle, &wait, &irq, &soft, &steal)
+		if core, err := strconv.Atoi(strings.TrimPrefix(name, "cpu")); err == nil && allowed(core) {
+			used := user + nice + system + irq + soft + steal
+			busy, all = busy+used, all+used+idle+wait
+		}
+	}
+	return busy, all
 }
 
 func ownCPU() time.Duration {
