@@ -44,8 +44,8 @@ func newPeerCommand() *cobra.Command {
 	f.StringVar(&o.Condor, "condor", "", "the `folder` that holds HTCondor's bin, sbin and lib")
 	f.StringVar(&o.XRootD, "xrootd", "", "the `folder` that holds XRootD's bin")
 	f.StringVar(&o.Policy, "policy", peer.Managed, "the `name` of the way jobs and data are placed: "+strings.Join(peer.Policies(), ", "))
-	f.IntVar(&o.Clock, "clock", 10, "run HTCondor's clock `N` times as fast")
-	f.Float64Var(&o.SaveEvery, "save-every", 16, "have jobs save and restart at `N` times the scenario's interval")
+	f.IntVar(&o.Clock, "clock", 5, "run HTCondor's clock `N` times as fast")
+	f.Float64Var(&o.SaveEvery, "save-every", 8, "have jobs save and restart at `N` times the scenario's interval")
 	f.BoolVar(&o.FreeLinks, "free-links", false, "limit no rate, which leaves what HTCondor itself costs")
 	f.Float64Var(&limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
 	for _, name := range []string{"out", "condor", "xrootd"} {
