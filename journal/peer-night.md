@@ -72,7 +72,29 @@ It was made twice, because no single run had been timed alone first.
 Two things in those runs deserve a look. The peer's small tasks took 93 to 150 s at the median, against 10 to 56 s with tess, since it has no fair share and runs long jobs first.
 And its finished night spent the last 110 s on nine jobs, for a reason that is not known.
 
+## Calibrating the instrument
+
+These ran on a busy machine, on `generate night 1 --scale 0.5 --regions 12`. With `blind` and free links, only HTCondor's own cost is left.
+
+| Scenario | Clock; intervals between saves | Policy | Finish over the bound |
+|---|---|---|---|
+| `--data 0.5` | 10; 16 | `blind --free-links` | 1.50, which measures the harness. It redid 7,705 of 70,556 slot-seconds, and slots fell idle among the short jobs of the last third. A first try died when `condor_submit` could not reach the schedd. |
+| `--length 2 --data 0.25` | 5; 8 | `blind --free-links` | 1.16, so these are now the defaults and the manual's example. The changes were not tried alone. |
+| The same | 5; 8 | `managed` | 2.45 (702 s), with the machine saturated 47% of the time, so it should not be quoted. |
+
+In virtual time, tess takes 1.70 on that night with `1212e71f`, and 1.90 with a later build.
+
+## One race, which tess did not finish
+
+[Performance](../docs/performance.md#beside-htcondor-and-xcache) has the method and figures for seed 14001. The peer took 2.01 times the bound, with every result right. It kept about nine slots in ten in use until 240 s, and under half from 360 s on.
+
+tess had committed 254 jobs at 81 s, 579 at 242 s and 581 at 740 s. Its jobs stalled for 69% of their slots' time, and its links carried 963 MB with a worst refetch ratio of 1.006.
+Its report calls the machine a bottleneck, but cores that are merely slow would hardly stop all commits while over eleven of them stay busy. The guess is that tess collapses under this load and does not recover.
+That is untested: the logs were not kept, and the run was not repeated. Only the peer had been calibrated at this size.
+
+Before the race, one fault of the instrument was fixed. A report took its load from all of the machine's cores, so under `taskset` an idle half would have hidden a saturated one.
+
 ## What is left
 
-Run one night at a time, and begin with `--policy blind --free-links`. If that is not near 1.2, the schedd or the machine is being measured: try fewer saves, longer timeouts and `--length 2`.
+Replay seed 14001 alone, with its logs, on this build and on release 0.6, and find why commits stop. Then run `stampede` 14002 and `reclaim-wave` 14003, which have not been run.
 Use 500 slots or more. At 250, with twelve regions, one long job's inputs take 90 s of a 143 s night to cross a link, and tess itself takes 1.7 to 2.0 in virtual time.
