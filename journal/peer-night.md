@@ -98,3 +98,5 @@ Before the race, one fault of the instrument was fixed. A report took its load f
 
 Replay seed 14001 alone, with its logs, on this build and on release 0.6, and find why commits stop. Then run `stampede` 14002 and `reclaim-wave` 14003, which have not been run.
 Use 500 slots or more. At 250, with twelve regions, one long job's inputs take 90 s of a 143 s night to cross a link, and tess itself takes 1.7 to 2.0 in virtual time.
+
+A later replay of seed 14001, alone on 32 cores with commit `365600e6`, finished at 1.44 times the bound. It says nothing of why commits stopped on 16 overloaded cores.
