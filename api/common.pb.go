@@ -852,6 +852,8 @@ type Program struct {
 	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
 	Columns        []string               `protobuf:"bytes,80,rep,name=columns,proto3" json:"columns,omitempty"`                                        // what it reads of `entries`, or of Events, as in Selection. Only a hint: it decides what is staged.
 	WholeReads     bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`               // with stream: a run fails if it leaves any response before its end
+	Sample         float64                `protobuf:"fixed64,150,opt,name=sample,proto3" json:"sample,omitempty"`                                       // with entries: only this share of each file's is run, the same each time; 0 is all
+	Preview        bool                   `protobuf:"varint,151,opt,name=preview,proto3" json:"preview,omitempty"`                                      // with entries: early ranges are short, and spread over the datasets and files. Only a hint.
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1019,6 +1021,20 @@ func (x *Program) GetWholeReads() bool {
 	return false
 }
 
+func (x *Program) GetSample() float64 {
+	if x != nil {
+		return x.Sample
+	}
+	return 0
+}
+
+func (x *Program) GetPreview() bool {
+	if x != nil {
+		return x.Preview
+	}
+	return false
+}
+
 // Claims is the signed content of every token.
 type Claims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,6 +1058,7 @@ type Claims struct {
 	StoredDigest  []byte                 `protobuf:"bytes,13,opt,name=stored_digest,json=storedDigest,proto3" json:"stored_digest,omitempty"` // receipt: Stored.Digest of what store `name` has synced
 	Holdings      string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                             // receipt: the store's NodeStatus.holdings, from before it last saw the object
 	ListBytes     int64                  `protobuf:"varint,60,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"`         // receipt: the size of the object's manifest
+	ReadsSaves    uint64                 `protobuf:"varint,150,opt,name=reads_saves,json=readsSaves,proto3" json:"reads_saves,omitempty"`     // data capability: may read the saves and parts of this task, and change none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1212,6 +1229,13 @@ func (x *Claims) GetHoldings() string {
 func (x *Claims) GetListBytes() int64 {
 	if x != nil {
 		return x.ListBytes
+	}
+	return 0
+}
+
+func (x *Claims) GetReadsSaves() uint64 {
+	if x != nil {
+		return x.ReadsSaves
 	}
 	return 0
 }
@@ -1465,7 +1489,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\x8e\x05\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xc2\x05\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1492,10 +1516,12 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x12\x18\n" +
 	"\acolumns\x18P \x03(\tR\acolumns\x12\x1f\n" +
 	"\vwhole_reads\x18< \x01(\bR\n" +
-	"wholeReads\x1a6\n" +
+	"wholeReads\x12\x17\n" +
+	"\x06sample\x18\x96\x01 \x01(\x01R\x06sample\x12\x19\n" +
+	"\apreview\x18\x97\x01 \x01(\bR\apreview\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe5\x05\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1521,7 +1547,9 @@ const file_api_common_proto_rawDesc = "" +
 	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\x12\x1a\n" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12\x1d\n" +
 	"\n" +
-	"list_bytes\x18< \x01(\x03R\tlistBytes\"W\n" +
+	"list_bytes\x18< \x01(\x03R\tlistBytes\x12 \n" +
+	"\vreads_saves\x18\x96\x01 \x01(\x04R\n" +
+	"readsSaves\"W\n" +
 	"\x06Holder\x12\x16\n" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +

@@ -670,6 +670,7 @@ type Held struct {
 	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                // it cannot end while its pilot's trouble lasts
 	ResultBytes   int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"` // of the outputs that it is storing, once its program has succeeded
 	UnsentBytes   int64                  `protobuf:"varint,42,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"` // of result_bytes, those that have yet to leave the machine
+	Pace          *Pace                  `protobuf:"bytes,150,opt,name=pace,proto3" json:"pace,omitempty"`                                  // once it has finished a step of several
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -760,6 +761,82 @@ func (x *Held) GetUnsentBytes() int64 {
 	return 0
 }
 
+func (x *Held) GetPace() *Pace {
+	if x != nil {
+		return x.Pace
+	}
+	return nil
+}
+
+// Pace is how fast an attempt has got through the steps that it has itself finished.
+type Pace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstStep     uint32                 `protobuf:"varint,1,opt,name=first_step,json=firstStep,proto3" json:"first_step,omitempty"` // they are those from here up to Usage.next_step
+	Entries       uint64                 `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`                      // in them
+	TookS         float64                `protobuf:"fixed64,3,opt,name=took_s,json=tookS,proto3" json:"took_s,omitempty"`
+	EndedS        float64                `protobuf:"fixed64,4,opt,name=ended_s,json=endedS,proto3" json:"ended_s,omitempty"` // its Usage.wall_s when the last of them ended
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pace) Reset() {
+	*x = Pace{}
+	mi := &file_api_pilot_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pace) ProtoMessage() {}
+
+func (x *Pace) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pace.ProtoReflect.Descriptor instead.
+func (*Pace) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pace) GetFirstStep() uint32 {
+	if x != nil {
+		return x.FirstStep
+	}
+	return 0
+}
+
+func (x *Pace) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *Pace) GetTookS() float64 {
+	if x != nil {
+		return x.TookS
+	}
+	return 0
+}
+
+func (x *Pace) GetEndedS() float64 {
+	if x != nil {
+		return x.EndedS
+	}
+	return 0
+}
+
 type Usage struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	WallS           float64                `protobuf:"fixed64,1,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"`
@@ -778,13 +855,14 @@ type Usage struct {
 	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`            // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
 	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"` // with unsaved: no cache or store would ever take a save of its size
 	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`         // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
+	Entries         uint64                 `protobuf:"varint,150,opt,name=entries,proto3" json:"entries,omitempty"`                                // with Program.entries: those in its finished steps, earlier attempts' saves and a merge's parts included
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +874,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +887,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{4}
+	return file_api_pilot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Usage) GetWallS() float64 {
@@ -924,6 +1002,13 @@ func (x *Usage) GetResumedLog() bool {
 	return false
 }
 
+func (x *Usage) GetEntries() uint64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -943,7 +1028,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1040,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1053,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+	return file_api_pilot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Report) GetId() *AttemptID {
@@ -1061,7 +1146,7 @@ type Skipped struct {
 
 func (x *Skipped) Reset() {
 	*x = Skipped{}
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1158,7 @@ func (x *Skipped) String() string {
 func (*Skipped) ProtoMessage() {}
 
 func (x *Skipped) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1171,7 @@ func (x *Skipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skipped.ProtoReflect.Descriptor instead.
 func (*Skipped) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+	return file_api_pilot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Skipped) GetStep() uint32 {
@@ -1136,7 +1221,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1233,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1246,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+	return file_api_pilot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Part) GetPiece() uint32 {
@@ -1253,7 +1338,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1265,7 +1350,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1278,7 +1363,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Piece) GetEndStep() uint32 {
@@ -1360,7 +1445,7 @@ type Nodes struct {
 
 func (x *Nodes) Reset() {
 	*x = Nodes{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1457,7 @@ func (x *Nodes) String() string {
 func (*Nodes) ProtoMessage() {}
 
 func (x *Nodes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1470,7 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
 func (*Nodes) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Nodes) GetNodes() []*Node {
@@ -1406,7 +1491,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1503,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1516,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Trim) GetId() *AttemptID {
@@ -1469,7 +1554,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1566,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1579,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SyncResponse) GetSeq() uint64 {
@@ -1605,13 +1690,14 @@ type Binding struct {
 	StagedColumns        *Selection             `protobuf:"bytes,80,opt,name=staged_columns,json=stagedColumns,proto3" json:"staged_columns,omitempty"` // if set, a Lesson is wanted. It may be empty.
 	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`   // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
 	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                        // set if it is bound beside another attempt of the same steps
+	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1709,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1722,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -1793,6 +1879,13 @@ func (x *Binding) GetRace() *Race {
 	return nil
 }
 
+func (x *Binding) GetGiveWay() float64 {
+	if x != nil {
+		return x.GiveWay
+	}
+	return 0
+}
+
 // Race tells an attempt to load its job's save and to make none, so that it cannot displace those of the attempt that it races.
 type Race struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1803,7 +1896,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1815,7 +1908,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1828,7 +1921,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -1849,7 +1942,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1954,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +1967,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -1901,7 +1994,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2006,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2019,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -1956,7 +2049,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2061,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2074,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -2028,7 +2121,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2040,7 +2133,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2053,7 +2146,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2116,7 +2209,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2221,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2234,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2176,7 +2269,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2281,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2294,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2228,7 +2321,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2333,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2346,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2278,7 +2371,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2383,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2396,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 type PullRequest struct {
@@ -2317,7 +2410,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2422,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2435,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2376,7 +2469,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2481,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2494,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2428,7 +2521,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2440,7 +2533,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2453,7 +2546,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2483,7 +2576,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2495,7 +2588,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2508,7 +2601,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2544,7 +2637,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2649,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2662,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{26}
+	return file_api_pilot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2636,7 +2729,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\f_time_left_s\"Z\n" +
 	"\x06Lesson\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12,\n" +
-	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\xec\x02\n" +
+	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\x90\x03\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -2647,12 +2740,19 @@ const file_api_pilot_proto_rawDesc = "" +
 	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x14\n" +
 	"\x05stuck\x18( \x01(\bR\x05stuck\x12!\n" +
 	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\x12!\n" +
-	"\funsent_bytes\x18* \x01(\x03R\vunsentBytes\"Z\n" +
+	"\funsent_bytes\x18* \x01(\x03R\vunsentBytes\x12\"\n" +
+	"\x04pace\x18\x96\x01 \x01(\v2\r.tess.v1.PaceR\x04pace\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xf1\x03\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"o\n" +
+	"\x04Pace\x12\x1d\n" +
+	"\n" +
+	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
+	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x8c\x04\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2675,7 +2775,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"failed_end\x18\x16 \x01(\rR\tfailedEnd\x12$\n" +
 	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLarge\x12\x1f\n" +
 	"\vresumed_log\x18< \x01(\bR\n" +
-	"resumedLogJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\x96\x03\n" +
+	"resumedLog\x12\x19\n" +
+	"\aentries\x18\x96\x01 \x01(\x04R\aentriesJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\x96\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -2739,7 +2840,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8d\a\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xa9\a\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2763,7 +2864,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x129\n" +
 	"\x0estaged_columns\x18P \x01(\v2\x12.tess.v1.SelectionR\rstagedColumns\x12\"\n" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
-	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x1a9\n" +
+	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
+	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"#\n" +
@@ -2889,7 +2991,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -2900,113 +3002,115 @@ var file_api_pilot_proto_goTypes = []any{
 	(*SyncRequest)(nil),  // 6: tess.v1.SyncRequest
 	(*Lesson)(nil),       // 7: tess.v1.Lesson
 	(*Held)(nil),         // 8: tess.v1.Held
-	(*Usage)(nil),        // 9: tess.v1.Usage
-	(*Report)(nil),       // 10: tess.v1.Report
-	(*Skipped)(nil),      // 11: tess.v1.Skipped
-	(*Part)(nil),         // 12: tess.v1.Part
-	(*Piece)(nil),        // 13: tess.v1.Piece
-	(*Nodes)(nil),        // 14: tess.v1.Nodes
-	(*Trim)(nil),         // 15: tess.v1.Trim
-	(*SyncResponse)(nil), // 16: tess.v1.SyncResponse
-	(*Binding)(nil),      // 17: tess.v1.Binding
-	(*Race)(nil),         // 18: tess.v1.Race
-	(*Confirmed)(nil),    // 19: tess.v1.Confirmed
-	(*StepRange)(nil),    // 20: tess.v1.StepRange
-	(*Shown)(nil),        // 21: tess.v1.Shown
-	(*Resume)(nil),       // 22: tess.v1.Resume
-	(*PushRequest)(nil),  // 23: tess.v1.PushRequest
-	(*Hangup)(nil),       // 24: tess.v1.Hangup
-	(*Ask)(nil),          // 25: tess.v1.Ask
-	(*PushResponse)(nil), // 26: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 27: tess.v1.PullRequest
-	(*PullResponse)(nil), // 28: tess.v1.PullResponse
-	(*Answer)(nil),       // 29: tess.v1.Answer
-	(*LineCall)(nil),     // 30: tess.v1.LineCall
-	(*LineReply)(nil),    // 31: tess.v1.LineReply
-	nil,                  // 32: tess.v1.Piece.CachesEntry
-	nil,                  // 33: tess.v1.Binding.LabelsEntry
-	nil,                  // 34: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 35: tess.v1.Resources
-	(*Peeked)(nil),       // 36: tess.v1.Peeked
-	(*AttemptID)(nil),    // 37: tess.v1.AttemptID
-	(*Selection)(nil),    // 38: tess.v1.Selection
-	(*Stored)(nil),       // 39: tess.v1.Stored
-	(*Node)(nil),         // 40: tess.v1.Node
-	(*Directory)(nil),    // 41: tess.v1.Directory
-	(*Peek)(nil),         // 42: tess.v1.Peek
-	(*Program)(nil),      // 43: tess.v1.Program
-	(*Needs)(nil),        // 44: tess.v1.Needs
-	(*Input)(nil),        // 45: tess.v1.Input
-	(*Claims)(nil),       // 46: tess.v1.Claims
+	(*Pace)(nil),         // 9: tess.v1.Pace
+	(*Usage)(nil),        // 10: tess.v1.Usage
+	(*Report)(nil),       // 11: tess.v1.Report
+	(*Skipped)(nil),      // 12: tess.v1.Skipped
+	(*Part)(nil),         // 13: tess.v1.Part
+	(*Piece)(nil),        // 14: tess.v1.Piece
+	(*Nodes)(nil),        // 15: tess.v1.Nodes
+	(*Trim)(nil),         // 16: tess.v1.Trim
+	(*SyncResponse)(nil), // 17: tess.v1.SyncResponse
+	(*Binding)(nil),      // 18: tess.v1.Binding
+	(*Race)(nil),         // 19: tess.v1.Race
+	(*Confirmed)(nil),    // 20: tess.v1.Confirmed
+	(*StepRange)(nil),    // 21: tess.v1.StepRange
+	(*Shown)(nil),        // 22: tess.v1.Shown
+	(*Resume)(nil),       // 23: tess.v1.Resume
+	(*PushRequest)(nil),  // 24: tess.v1.PushRequest
+	(*Hangup)(nil),       // 25: tess.v1.Hangup
+	(*Ask)(nil),          // 26: tess.v1.Ask
+	(*PushResponse)(nil), // 27: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 28: tess.v1.PullRequest
+	(*PullResponse)(nil), // 29: tess.v1.PullResponse
+	(*Answer)(nil),       // 30: tess.v1.Answer
+	(*LineCall)(nil),     // 31: tess.v1.LineCall
+	(*LineReply)(nil),    // 32: tess.v1.LineReply
+	nil,                  // 33: tess.v1.Piece.CachesEntry
+	nil,                  // 34: tess.v1.Binding.LabelsEntry
+	nil,                  // 35: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 36: tess.v1.Resources
+	(*Peeked)(nil),       // 37: tess.v1.Peeked
+	(*AttemptID)(nil),    // 38: tess.v1.AttemptID
+	(*Selection)(nil),    // 39: tess.v1.Selection
+	(*Stored)(nil),       // 40: tess.v1.Stored
+	(*Node)(nil),         // 41: tess.v1.Node
+	(*Directory)(nil),    // 42: tess.v1.Directory
+	(*Peek)(nil),         // 43: tess.v1.Peek
+	(*Program)(nil),      // 44: tess.v1.Program
+	(*Needs)(nil),        // 45: tess.v1.Needs
+	(*Input)(nil),        // 46: tess.v1.Input
+	(*Claims)(nil),       // 47: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	35, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	36, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	8,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	10, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	36, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	11, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	37, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
 	7,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
-	37, // 7: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	38, // 8: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	37, // 9: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	38, // 7: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	39, // 8: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	38, // 9: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 10: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	9,  // 11: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	37, // 12: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	1,  // 13: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	2,  // 14: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	39, // 15: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	9,  // 16: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	3,  // 17: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	12, // 18: tess.v1.Report.part:type_name -> tess.v1.Part
-	11, // 19: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	32, // 20: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	12, // 21: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	40, // 22: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	37, // 23: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	17, // 24: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	37, // 25: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	37, // 26: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	37, // 27: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	41, // 28: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	37, // 29: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	42, // 30: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	15, // 31: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	37, // 32: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	43, // 33: tess.v1.Binding.program:type_name -> tess.v1.Program
-	44, // 34: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	45, // 35: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	45, // 36: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	22, // 37: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	33, // 38: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	45, // 39: tess.v1.Binding.image:type_name -> tess.v1.Input
-	21, // 40: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	13, // 41: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	19, // 42: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	38, // 43: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	18, // 44: tess.v1.Binding.race:type_name -> tess.v1.Race
-	20, // 45: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	45, // 46: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	34, // 47: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	40, // 48: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	25, // 49: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	24, // 50: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	46, // 51: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 52: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	29, // 53: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	16, // 54: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 55: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	16, // 56: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	14, // 57: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	23, // 58: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	27, // 59: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	26, // 60: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	28, // 61: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	60, // [60:62] is the sub-list for method output_type
-	58, // [58:60] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	10, // 11: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	9,  // 12: tess.v1.Held.pace:type_name -> tess.v1.Pace
+	38, // 13: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	1,  // 14: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	2,  // 15: tess.v1.Report.cause:type_name -> tess.v1.Cause
+	40, // 16: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	10, // 17: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	3,  // 18: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	13, // 19: tess.v1.Report.part:type_name -> tess.v1.Part
+	12, // 20: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	33, // 21: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	13, // 22: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	41, // 23: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	38, // 24: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	18, // 25: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	38, // 26: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	38, // 27: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	38, // 28: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	42, // 29: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	38, // 30: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	43, // 31: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	16, // 32: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	38, // 33: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	44, // 34: tess.v1.Binding.program:type_name -> tess.v1.Program
+	45, // 35: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	46, // 36: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	46, // 37: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	23, // 38: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	34, // 39: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	46, // 40: tess.v1.Binding.image:type_name -> tess.v1.Input
+	22, // 41: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	14, // 42: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	20, // 43: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	39, // 44: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	19, // 45: tess.v1.Binding.race:type_name -> tess.v1.Race
+	21, // 46: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	46, // 47: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	35, // 48: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	41, // 49: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	26, // 50: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	25, // 51: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	47, // 52: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 53: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	30, // 54: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	17, // 55: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 56: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	17, // 57: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	15, // 58: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	24, // 59: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	28, // 60: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	27, // 61: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	29, // 62: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	61, // [61:63] is the sub-list for method output_type
+	59, // [59:61] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -3024,7 +3128,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

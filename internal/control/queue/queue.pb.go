@@ -2140,6 +2140,7 @@ type Info struct {
 	Delivery        *Delivery              `protobuf:"bytes,270,opt,name=delivery,proto3" json:"delivery,omitempty"`                                                                                                              // these two are set by the leader, as priority is
 	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	WantsGpus       bool                   `protobuf:"varint,272,opt,name=wants_gpus,json=wantsGpus,proto3" json:"wants_gpus,omitempty"` // some job does
+	Sampled         bool                   `protobuf:"varint,350,opt,name=sampled,proto3" json:"sampled,omitempty"`                      // its program has a sample, of which an older leader's lineage would not tell
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2422,6 +2423,13 @@ func (x *Info) GetKeepMs() int64 {
 func (x *Info) GetWantsGpus() bool {
 	if x != nil {
 		return x.WantsGpus
+	}
+	return false
+}
+
+func (x *Info) GetSampled() bool {
+	if x != nil {
+		return x.Sampled
 	}
 	return false
 }
@@ -4852,7 +4860,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8d\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\t\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -4895,7 +4903,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bdelivery\x18\x8e\x02 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x18\n" +
 	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x12\x1e\n" +
 	"\n" +
-	"wants_gpus\x18\x90\x02 \x01(\bR\twantsGpus\x1aA\n" +
+	"wants_gpus\x18\x90\x02 \x01(\bR\twantsGpus\x12\x19\n" +
+	"\asampled\x18\xde\x02 \x01(\bR\asampled\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa3\b\n" +
