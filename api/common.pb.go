@@ -348,11 +348,13 @@ func (x *Needs) GetEstimateS() float64 {
 
 // AttemptID names one run of a job, or of a piece of it. Jobs count from 0, attempts from 1. The attempt number is the fence.
 type AttemptID struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // each piece counts its own, on from those of the piece that it was cut from
-	Piece         uint32                 `protobuf:"varint,4,opt,name=piece,proto3" json:"piece,omitempty"`     // the first step that it runs: 0 for a whole job, and the job's number of steps for a merge of pieces
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Task    uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Job     uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // each piece counts its own, on from those of the piece that it was cut from
+	Piece   uint32                 `protobuf:"varint,4,opt,name=piece,proto3" json:"piece,omitempty"`     // the first step that it runs: 0 for a whole job, and the job's number of steps for a merge of pieces
+	// Set if a relay started it from its region's stock. It is random, since the leader and each relay may use the same attempt number.
+	Handout       uint64 `protobuf:"fixed64,5,opt,name=handout,proto3" json:"handout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,6 +413,13 @@ func (x *AttemptID) GetAttempt() uint32 {
 func (x *AttemptID) GetPiece() uint32 {
 	if x != nil {
 		return x.Piece
+	}
+	return 0
+}
+
+func (x *AttemptID) GetHandout() uint64 {
+	if x != nil {
+		return x.Handout
 	}
 	return 0
 }
@@ -1052,6 +1061,7 @@ type Claims struct {
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
+	Stock         bool                   `protobuf:"varint,47,opt,name=stock,proto3" json:"stock,omitempty"`                                  // capability of a Ticket: attempt stands for every handout of its job, and write_object is the start of their objects' names
 	MaxBytes      int64                  `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`            // of that object; 0 is no limit
 	Owner         string                 `protobuf:"bytes,61,opt,name=owner,proto3" json:"owner,omitempty"`                                   // of that object, if it is a job's: the user whose share of the stores' room it takes
 	ReadPrefix    string                 `protobuf:"bytes,12,opt,name=read_prefix,json=readPrefix,proto3" json:"read_prefix,omitempty"`       // store capability: may read objects whose names start so
@@ -1189,6 +1199,13 @@ func (x *Claims) GetWriteObject() string {
 		return x.WriteObject
 	}
 	return ""
+}
+
+func (x *Claims) GetStock() bool {
+	if x != nil {
+		return x.Stock
+	}
+	return false
 }
 
 func (x *Claims) GetMaxBytes() int64 {
@@ -1439,12 +1456,13 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06time_s\x18\x02 \x01(\x01R\x05timeS\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1d\n" +
 	"\n" +
-	"estimate_s\x18\x04 \x01(\x01R\testimateS\"a\n" +
+	"estimate_s\x18\x04 \x01(\x01R\testimateS\"{\n" +
 	"\tAttemptID\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
-	"\x05piece\x18\x04 \x01(\rR\x05piece\"\x8a\x03\n" +
+	"\x05piece\x18\x04 \x01(\rR\x05piece\x12\x18\n" +
+	"\ahandout\x18\x05 \x01(\x06R\ahandout\"\x8a\x03\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -1521,7 +1539,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\apreview\x18\x97\x01 \x01(\bR\apreview\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe5\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x05\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1539,7 +1557,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +
 	"\fwrite_object\x18\n" +
-	" \x01(\tR\vwriteObject\x12\x1b\n" +
+	" \x01(\tR\vwriteObject\x12\x14\n" +
+	"\x05stock\x18/ \x01(\bR\x05stock\x12\x1b\n" +
 	"\tmax_bytes\x18\v \x01(\x03R\bmaxBytes\x12\x14\n" +
 	"\x05owner\x18= \x01(\tR\x05owner\x12\x1f\n" +
 	"\vread_prefix\x18\f \x01(\tR\n" +

@@ -28,8 +28,14 @@ func TaskObjects(task uint64) string { return fmt.Sprintf("task/%d/", task) }
 // JobObjects is the prefix of all objects that a job's attempts store.
 func JobObjects(task uint64, job uint32) string { return fmt.Sprintf("task/%d/%d/", task, job) }
 
+// HandoutObjects is the prefix of the objects of a job's attempts that relays started.
+func HandoutObjects(task uint64, job uint32) string { return JobObjects(task, job) + "stock-" }
+
 // AttemptObject names the one object that an attempt may store.
 func AttemptObject(id *AttemptID) string {
+	if id.GetHandout() != 0 {
+		return fmt.Sprintf("%s%d-%016x/", HandoutObjects(id.GetTask(), id.GetJob()), id.GetAttempt(), id.GetHandout())
+	}
 	if id.GetPiece() > 0 {
 		return fmt.Sprintf("task/%d/%d/%d-%d/", id.GetTask(), id.GetJob(), id.GetAttempt(), id.GetPiece())
 	}

@@ -353,7 +353,7 @@ func (x Held_Phase) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Held_Phase.Descriptor instead.
 func (Held_Phase) EnumDescriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_pilot_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Machine struct {
@@ -475,6 +475,7 @@ type SyncRequest struct {
 	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
 	Trouble        Trouble                `protobuf:"varint,40,opt,name=trouble,proto3,enum=tess.v1.Trouble" json:"trouble,omitempty"`          // while it lasts, the pilot should get no work
 	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
+	Local          *Local                 `protobuf:"bytes,47,opt,name=local,proto3" json:"local,omitempty"`                                    // goes no further than the relay
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -607,6 +608,151 @@ func (x *SyncRequest) GetLessons() []*Lesson {
 	return nil
 }
 
+func (x *SyncRequest) GetLocal() *Local {
+	if x != nil {
+		return x.Local
+	}
+	return nil
+}
+
+// Local is what a pilot asks of the relay itself.
+type Local struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entrusted     []*Report              `protobuf:"bytes,1,rep,name=entrusted,proto3" json:"entrusted,omitempty"`      // for it to keep until a leader has them
+	Keepers       []uint64               `protobuf:"fixed64,2,rep,packed,name=keepers,proto3" json:"keepers,omitempty"` // the relays that have every report but those
+	Alone         bool                   `protobuf:"varint,3,opt,name=alone,proto3" json:"alone,omitempty"`             // none of the pilot's relays hears a leader
+	Free          *Resources             `protobuf:"bytes,4,opt,name=free,proto3" json:"free,omitempty"`                // with alone
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Local) Reset() {
+	*x = Local{}
+	mi := &file_api_pilot_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Local) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Local) ProtoMessage() {}
+
+func (x *Local) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Local.ProtoReflect.Descriptor instead.
+func (*Local) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Local) GetEntrusted() []*Report {
+	if x != nil {
+		return x.Entrusted
+	}
+	return nil
+}
+
+func (x *Local) GetKeepers() []uint64 {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+func (x *Local) GetAlone() bool {
+	if x != nil {
+		return x.Alone
+	}
+	return false
+}
+
+func (x *Local) GetFree() *Resources {
+	if x != nil {
+		return x.Free
+	}
+	return nil
+}
+
+// Parked is an output that waits on its region's caches, as a part does, since no stores could be reached.
+type Parked struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	Hash                 []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"` // of its manifest
+	Size                 int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	CheckpointCapability string                 `protobuf:"bytes,3,opt,name=checkpoint_capability,json=checkpointCapability,proto3" json:"checkpoint_capability,omitempty"` // these are its binding's
+	OutputCapability     string                 `protobuf:"bytes,4,opt,name=output_capability,json=outputCapability,proto3" json:"output_capability,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Parked) Reset() {
+	*x = Parked{}
+	mi := &file_api_pilot_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Parked) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Parked) ProtoMessage() {}
+
+func (x *Parked) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Parked.ProtoReflect.Descriptor instead.
+func (*Parked) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Parked) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Parked) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Parked) GetCheckpointCapability() string {
+	if x != nil {
+		return x.CheckpointCapability
+	}
+	return ""
+}
+
+func (x *Parked) GetOutputCapability() string {
+	if x != nil {
+		return x.OutputCapability
+	}
+	return ""
+}
+
 // Lesson is what an attempt's program has been seen to read, if that is more than Binding.staged_columns.
 type Lesson struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -618,7 +764,7 @@ type Lesson struct {
 
 func (x *Lesson) Reset() {
 	*x = Lesson{}
-	mi := &file_api_pilot_proto_msgTypes[2]
+	mi := &file_api_pilot_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +776,7 @@ func (x *Lesson) String() string {
 func (*Lesson) ProtoMessage() {}
 
 func (x *Lesson) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[2]
+	mi := &file_api_pilot_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +789,7 @@ func (x *Lesson) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lesson.ProtoReflect.Descriptor instead.
 func (*Lesson) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{2}
+	return file_api_pilot_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lesson) GetId() *AttemptID {
@@ -677,7 +823,7 @@ type Held struct {
 
 func (x *Held) Reset() {
 	*x = Held{}
-	mi := &file_api_pilot_proto_msgTypes[3]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +835,7 @@ func (x *Held) String() string {
 func (*Held) ProtoMessage() {}
 
 func (x *Held) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[3]
+	mi := &file_api_pilot_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +848,7 @@ func (x *Held) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Held.ProtoReflect.Descriptor instead.
 func (*Held) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{3}
+	return file_api_pilot_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Held) GetId() *AttemptID {
@@ -781,7 +927,7 @@ type Pace struct {
 
 func (x *Pace) Reset() {
 	*x = Pace{}
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +939,7 @@ func (x *Pace) String() string {
 func (*Pace) ProtoMessage() {}
 
 func (x *Pace) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[4]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +952,7 @@ func (x *Pace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pace.ProtoReflect.Descriptor instead.
 func (*Pace) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{4}
+	return file_api_pilot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pace) GetFirstStep() uint32 {
@@ -854,6 +1000,7 @@ type Usage struct {
 	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                  // if set, it has given up this step and all later ones, and will not merge
 	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`            // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
 	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"` // with unsaved: no cache or store would ever take a save of its size
+	StartedMs       int64                  `protobuf:"varint,47,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`            // of a handout, by its machine's clock
 	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`         // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
 	Entries         uint64                 `protobuf:"varint,150,opt,name=entries,proto3" json:"entries,omitempty"`                                // with Program.entries: those in its finished steps, earlier attempts' saves and a merge's parts included
 	unknownFields   protoimpl.UnknownFields
@@ -862,7 +1009,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1021,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1034,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+	return file_api_pilot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Usage) GetWallS() float64 {
@@ -995,6 +1142,13 @@ func (x *Usage) GetSaveTooLarge() bool {
 	return false
 }
 
+func (x *Usage) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
+}
+
 func (x *Usage) GetResumedLog() bool {
 	if x != nil {
 		return x.ResumedLog
@@ -1018,6 +1172,7 @@ type Report struct {
 	ExitCode      int32                  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	Parked        *Parked                `protobuf:"bytes,47,opt,name=parked,proto3" json:"parked,omitempty"`                                // in place of stored, in a report that is entrusted to a relay
 	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // as cause, for release 0.6
 	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
 	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
@@ -1028,7 +1183,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1195,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1208,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+	return file_api_pilot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetId() *AttemptID {
@@ -1105,6 +1260,13 @@ func (x *Report) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Report) GetParked() *Parked {
+	if x != nil {
+		return x.Parked
+	}
+	return nil
+}
+
 func (x *Report) GetFault() Fault {
 	if x != nil {
 		return x.Fault
@@ -1146,7 +1308,7 @@ type Skipped struct {
 
 func (x *Skipped) Reset() {
 	*x = Skipped{}
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1320,7 @@ func (x *Skipped) String() string {
 func (*Skipped) ProtoMessage() {}
 
 func (x *Skipped) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1333,7 @@ func (x *Skipped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Skipped.ProtoReflect.Descriptor instead.
 func (*Skipped) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Skipped) GetStep() uint32 {
@@ -1221,7 +1383,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1395,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1408,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetPiece() uint32 {
@@ -1338,7 +1500,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1512,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1525,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Piece) GetEndStep() uint32 {
@@ -1445,7 +1607,7 @@ type Nodes struct {
 
 func (x *Nodes) Reset() {
 	*x = Nodes{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1619,7 @@ func (x *Nodes) String() string {
 func (*Nodes) ProtoMessage() {}
 
 func (x *Nodes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1632,7 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
 func (*Nodes) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Nodes) GetNodes() []*Node {
@@ -1491,7 +1653,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1503,7 +1665,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1516,7 +1678,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Trim) GetId() *AttemptID {
@@ -1548,13 +1710,16 @@ type SyncResponse struct {
 	Dismissed     bool                   `protobuf:"varint,23,opt,name=dismissed,proto3" json:"dismissed,omitempty"`                          // it gets no more work, and should leave once it holds nothing
 	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
 	Trims         []*Trim                `protobuf:"bytes,30,rep,name=trims,proto3" json:"trims,omitempty"`                                   // answered at once, by Usage.end_step
+	Keeper        uint64                 `protobuf:"fixed64,47,opt,name=keeper,proto3" json:"keeper,omitempty"`                               // set if the relay keeps entrusted reports; new at each of its starts
+	Kept          []*AttemptID           `protobuf:"bytes,48,rep,name=kept,proto3" json:"kept,omitempty"`                                     // the request's entrusted reports
+	Handouts      []*Binding             `protobuf:"bytes,49,rep,name=handouts,proto3" json:"handouts,omitempty"`                             // from the region's stock. They are never repeated, and one that the next request does not list is taken back.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1731,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1744,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SyncResponse) GetSeq() uint64 {
@@ -1666,6 +1831,27 @@ func (x *SyncResponse) GetTrims() []*Trim {
 	return nil
 }
 
+func (x *SyncResponse) GetKeeper() uint64 {
+	if x != nil {
+		return x.Keeper
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetKept() []*AttemptID {
+	if x != nil {
+		return x.Kept
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetHandouts() []*Binding {
+	if x != nil {
+		return x.Handouts
+	}
+	return nil
+}
+
 type Binding struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1697,7 +1883,7 @@ type Binding struct {
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1895,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1908,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -1896,7 +2082,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1908,7 +2094,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1921,7 +2107,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -1942,7 +2128,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2140,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2153,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -1994,7 +2180,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2192,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2205,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -2049,7 +2235,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2247,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2260,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -2113,6 +2299,7 @@ type Resume struct {
 	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                   // it is known to have stored that save, and may have stored later ones
 	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                   // in the first of a list: saves of attempts before this one are of a history that a restore dropped
 	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`    // the run time that the save with that serial covers
+	Handout       uint64                 `protobuf:"fixed64,47,opt,name=handout,proto3" json:"handout,omitempty"`               // its saves are filed apart. Such an entry is a list by itself, and a list counts only if none before it has a save.
 	WaitedS       float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in the first of a list: how long earlier attempts may have waited for the last save
 	Heard         []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                      // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
 	unknownFields protoimpl.UnknownFields
@@ -2121,7 +2308,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2133,7 +2320,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2146,7 +2333,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2184,6 +2371,13 @@ func (x *Resume) GetSavedS() float64 {
 	return 0
 }
 
+func (x *Resume) GetHandout() uint64 {
+	if x != nil {
+		return x.Handout
+	}
+	return 0
+}
+
 func (x *Resume) GetWaitedS() float64 {
 	if x != nil {
 		return x.WaitedS
@@ -2209,7 +2403,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2221,7 +2415,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2234,7 +2428,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2269,7 +2463,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2281,7 +2475,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2294,7 +2488,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2321,7 +2515,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2333,7 +2527,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2346,7 +2540,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2371,7 +2565,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2383,7 +2577,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2396,7 +2590,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 type PullRequest struct {
@@ -2410,7 +2604,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2422,7 +2616,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2435,7 +2629,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2469,7 +2663,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2481,7 +2675,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2494,7 +2688,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2521,7 +2715,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2727,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2740,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2576,7 +2770,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2782,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2795,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{26}
+	return file_api_pilot_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2637,7 +2831,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +2843,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +2856,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{27}
+	return file_api_pilot_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2709,7 +2903,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\x83\x04\n" +
+	"unisolated\"\xa9\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -2725,8 +2919,19 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
 	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
 	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atrouble\x12)\n" +
-	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessonsB\x0e\n" +
-	"\f_time_left_s\"Z\n" +
+	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessons\x12$\n" +
+	"\x05local\x18/ \x01(\v2\x0e.tess.v1.LocalR\x05localB\x0e\n" +
+	"\f_time_left_s\"\x8e\x01\n" +
+	"\x05Local\x12-\n" +
+	"\tentrusted\x18\x01 \x03(\v2\x0f.tess.v1.ReportR\tentrusted\x12\x18\n" +
+	"\akeepers\x18\x02 \x03(\x06R\akeepers\x12\x14\n" +
+	"\x05alone\x18\x03 \x01(\bR\x05alone\x12&\n" +
+	"\x04free\x18\x04 \x01(\v2\x12.tess.v1.ResourcesR\x04free\"\x92\x01\n" +
+	"\x06Parked\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x123\n" +
+	"\x15checkpoint_capability\x18\x03 \x01(\tR\x14checkpointCapability\x12+\n" +
+	"\x11output_capability\x18\x04 \x01(\tR\x10outputCapability\"Z\n" +
 	"\x06Lesson\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12,\n" +
 	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\x90\x03\n" +
@@ -2752,7 +2957,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x8c\x04\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xab\x04\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2773,10 +2978,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
 	"\n" +
 	"failed_end\x18\x16 \x01(\rR\tfailedEnd\x12$\n" +
-	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLarge\x12\x1f\n" +
+	"\x0esave_too_large\x18F \x01(\bR\fsaveTooLarge\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18/ \x01(\x03R\tstartedMs\x12\x1f\n" +
 	"\vresumed_log\x18< \x01(\bR\n" +
 	"resumedLog\x12\x19\n" +
-	"\aentries\x18\x96\x01 \x01(\x04R\aentriesJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\x96\x03\n" +
+	"\aentries\x18\x96\x01 \x01(\x04R\aentriesJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -2784,7 +2991,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12$\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12'\n" +
+	"\x06parked\x18/ \x01(\v2\x0f.tess.v1.ParkedR\x06parked\x12$\n" +
 	"\x05fault\x18\x1e \x01(\x0e2\x0e.tess.v1.FaultR\x05fault\x12!\n" +
 	"\x04part\x18\x14 \x01(\v2\r.tess.v1.PartR\x04part\x12\x1d\n" +
 	"\n" +
@@ -2827,7 +3035,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\r.tess.v1.NodeR\x05nodes\"E\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
-	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xdf\x03\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xcd\x04\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -2840,7 +3048,10 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xa9\a\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
+	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
+	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xa9\a\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2886,13 +3097,14 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
-	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x19\n" +
+	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x18\n" +
+	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
 	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
@@ -2991,7 +3203,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -3000,117 +3212,125 @@ var file_api_pilot_proto_goTypes = []any{
 	(Held_Phase)(0),      // 4: tess.v1.Held.Phase
 	(*Machine)(nil),      // 5: tess.v1.Machine
 	(*SyncRequest)(nil),  // 6: tess.v1.SyncRequest
-	(*Lesson)(nil),       // 7: tess.v1.Lesson
-	(*Held)(nil),         // 8: tess.v1.Held
-	(*Pace)(nil),         // 9: tess.v1.Pace
-	(*Usage)(nil),        // 10: tess.v1.Usage
-	(*Report)(nil),       // 11: tess.v1.Report
-	(*Skipped)(nil),      // 12: tess.v1.Skipped
-	(*Part)(nil),         // 13: tess.v1.Part
-	(*Piece)(nil),        // 14: tess.v1.Piece
-	(*Nodes)(nil),        // 15: tess.v1.Nodes
-	(*Trim)(nil),         // 16: tess.v1.Trim
-	(*SyncResponse)(nil), // 17: tess.v1.SyncResponse
-	(*Binding)(nil),      // 18: tess.v1.Binding
-	(*Race)(nil),         // 19: tess.v1.Race
-	(*Confirmed)(nil),    // 20: tess.v1.Confirmed
-	(*StepRange)(nil),    // 21: tess.v1.StepRange
-	(*Shown)(nil),        // 22: tess.v1.Shown
-	(*Resume)(nil),       // 23: tess.v1.Resume
-	(*PushRequest)(nil),  // 24: tess.v1.PushRequest
-	(*Hangup)(nil),       // 25: tess.v1.Hangup
-	(*Ask)(nil),          // 26: tess.v1.Ask
-	(*PushResponse)(nil), // 27: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 28: tess.v1.PullRequest
-	(*PullResponse)(nil), // 29: tess.v1.PullResponse
-	(*Answer)(nil),       // 30: tess.v1.Answer
-	(*LineCall)(nil),     // 31: tess.v1.LineCall
-	(*LineReply)(nil),    // 32: tess.v1.LineReply
-	nil,                  // 33: tess.v1.Piece.CachesEntry
-	nil,                  // 34: tess.v1.Binding.LabelsEntry
-	nil,                  // 35: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 36: tess.v1.Resources
-	(*Peeked)(nil),       // 37: tess.v1.Peeked
-	(*AttemptID)(nil),    // 38: tess.v1.AttemptID
-	(*Selection)(nil),    // 39: tess.v1.Selection
-	(*Stored)(nil),       // 40: tess.v1.Stored
-	(*Node)(nil),         // 41: tess.v1.Node
-	(*Directory)(nil),    // 42: tess.v1.Directory
-	(*Peek)(nil),         // 43: tess.v1.Peek
-	(*Program)(nil),      // 44: tess.v1.Program
-	(*Needs)(nil),        // 45: tess.v1.Needs
-	(*Input)(nil),        // 46: tess.v1.Input
-	(*Claims)(nil),       // 47: tess.v1.Claims
+	(*Local)(nil),        // 7: tess.v1.Local
+	(*Parked)(nil),       // 8: tess.v1.Parked
+	(*Lesson)(nil),       // 9: tess.v1.Lesson
+	(*Held)(nil),         // 10: tess.v1.Held
+	(*Pace)(nil),         // 11: tess.v1.Pace
+	(*Usage)(nil),        // 12: tess.v1.Usage
+	(*Report)(nil),       // 13: tess.v1.Report
+	(*Skipped)(nil),      // 14: tess.v1.Skipped
+	(*Part)(nil),         // 15: tess.v1.Part
+	(*Piece)(nil),        // 16: tess.v1.Piece
+	(*Nodes)(nil),        // 17: tess.v1.Nodes
+	(*Trim)(nil),         // 18: tess.v1.Trim
+	(*SyncResponse)(nil), // 19: tess.v1.SyncResponse
+	(*Binding)(nil),      // 20: tess.v1.Binding
+	(*Race)(nil),         // 21: tess.v1.Race
+	(*Confirmed)(nil),    // 22: tess.v1.Confirmed
+	(*StepRange)(nil),    // 23: tess.v1.StepRange
+	(*Shown)(nil),        // 24: tess.v1.Shown
+	(*Resume)(nil),       // 25: tess.v1.Resume
+	(*PushRequest)(nil),  // 26: tess.v1.PushRequest
+	(*Hangup)(nil),       // 27: tess.v1.Hangup
+	(*Ask)(nil),          // 28: tess.v1.Ask
+	(*PushResponse)(nil), // 29: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 30: tess.v1.PullRequest
+	(*PullResponse)(nil), // 31: tess.v1.PullResponse
+	(*Answer)(nil),       // 32: tess.v1.Answer
+	(*LineCall)(nil),     // 33: tess.v1.LineCall
+	(*LineReply)(nil),    // 34: tess.v1.LineReply
+	nil,                  // 35: tess.v1.Piece.CachesEntry
+	nil,                  // 36: tess.v1.Binding.LabelsEntry
+	nil,                  // 37: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 38: tess.v1.Resources
+	(*Peeked)(nil),       // 39: tess.v1.Peeked
+	(*AttemptID)(nil),    // 40: tess.v1.AttemptID
+	(*Selection)(nil),    // 41: tess.v1.Selection
+	(*Stored)(nil),       // 42: tess.v1.Stored
+	(*Node)(nil),         // 43: tess.v1.Node
+	(*Directory)(nil),    // 44: tess.v1.Directory
+	(*Peek)(nil),         // 45: tess.v1.Peek
+	(*Program)(nil),      // 46: tess.v1.Program
+	(*Needs)(nil),        // 47: tess.v1.Needs
+	(*Input)(nil),        // 48: tess.v1.Input
+	(*Claims)(nil),       // 49: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	36, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	38, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
-	8,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	11, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	37, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	10, // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
+	13, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	39, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
-	7,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
-	38, // 7: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	39, // 8: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	38, // 9: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	4,  // 10: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	10, // 11: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	9,  // 12: tess.v1.Held.pace:type_name -> tess.v1.Pace
-	38, // 13: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	1,  // 14: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	2,  // 15: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	40, // 16: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	10, // 17: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	3,  // 18: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	13, // 19: tess.v1.Report.part:type_name -> tess.v1.Part
-	12, // 20: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	33, // 21: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	13, // 22: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	41, // 23: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	38, // 24: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	18, // 25: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	38, // 26: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	38, // 27: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	38, // 28: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	42, // 29: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	38, // 30: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	43, // 31: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	16, // 32: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	38, // 33: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	44, // 34: tess.v1.Binding.program:type_name -> tess.v1.Program
-	45, // 35: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	46, // 36: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	46, // 37: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	23, // 38: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	34, // 39: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	46, // 40: tess.v1.Binding.image:type_name -> tess.v1.Input
-	22, // 41: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	14, // 42: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	20, // 43: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	39, // 44: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	19, // 45: tess.v1.Binding.race:type_name -> tess.v1.Race
-	21, // 46: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	46, // 47: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	35, // 48: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	41, // 49: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	26, // 50: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	25, // 51: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	47, // 52: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 53: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	30, // 54: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	17, // 55: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 56: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	17, // 57: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	15, // 58: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	24, // 59: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	28, // 60: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	27, // 61: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	29, // 62: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	61, // [61:63] is the sub-list for method output_type
-	59, // [59:61] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	9,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
+	7,  // 7: tess.v1.SyncRequest.local:type_name -> tess.v1.Local
+	13, // 8: tess.v1.Local.entrusted:type_name -> tess.v1.Report
+	38, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
+	40, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	41, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	40, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	4,  // 13: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	12, // 14: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	11, // 15: tess.v1.Held.pace:type_name -> tess.v1.Pace
+	40, // 16: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	1,  // 17: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	2,  // 18: tess.v1.Report.cause:type_name -> tess.v1.Cause
+	42, // 19: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	12, // 20: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	8,  // 21: tess.v1.Report.parked:type_name -> tess.v1.Parked
+	3,  // 22: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	15, // 23: tess.v1.Report.part:type_name -> tess.v1.Part
+	14, // 24: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	35, // 25: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	15, // 26: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	43, // 27: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	40, // 28: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	20, // 29: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	40, // 30: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	40, // 31: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	40, // 32: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	44, // 33: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	40, // 34: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	45, // 35: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	18, // 36: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	40, // 37: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
+	20, // 38: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
+	40, // 39: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	46, // 40: tess.v1.Binding.program:type_name -> tess.v1.Program
+	47, // 41: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	48, // 42: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	48, // 43: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	25, // 44: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	36, // 45: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	48, // 46: tess.v1.Binding.image:type_name -> tess.v1.Input
+	24, // 47: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	16, // 48: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	22, // 49: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	41, // 50: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	21, // 51: tess.v1.Binding.race:type_name -> tess.v1.Race
+	23, // 52: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	48, // 53: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	37, // 54: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	43, // 55: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	28, // 56: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	27, // 57: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	49, // 58: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 59: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	32, // 60: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 61: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 62: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 63: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 64: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	26, // 65: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	30, // 66: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	29, // 67: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	31, // 68: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	67, // [67:69] is the sub-list for method output_type
+	65, // [65:67] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -3128,7 +3348,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -23,11 +23,11 @@ func (q *Queue) Needed() uint32 {
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
-	return c.keepsOutputs() || c.GetDropCopies() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
+	return c.keepsOutputs() || c.GetDropCopies() != nil || c.GetAddStock() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
 		c.GetSubmit().GetInfo().GetSampled() ||
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
 		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool {
-			return op.GetCause() != 0 || op.GetBind().Racer() || len(op.GetReport().GetStored().GetRegions()) > 0
+			return op.GetCause() != 0 || op.GetBind().Racer() || op.GetAdopt() != nil || len(op.GetReport().GetStored().GetRegions()) > 0
 		})
 }
 

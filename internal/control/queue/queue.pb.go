@@ -79,7 +79,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -108,6 +108,7 @@ type Command struct {
 	//	*Command_ArchiveUsage
 	//	*Command_Refusal
 	//	*Command_DropCopies
+	//	*Command_AddStock
 	//	*Command_Export
 	//	*Command_Delivered
 	//	*Command_Prolong
@@ -343,6 +344,15 @@ func (x *Command) GetDropCopies() *DropCopies {
 	return nil
 }
 
+func (x *Command) GetAddStock() *AddStock {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddStock); ok {
+			return x.AddStock
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExport() *Export {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Export); ok {
@@ -481,6 +491,10 @@ type Command_DropCopies struct {
 	DropCopies *DropCopies `protobuf:"bytes,140,opt,name=drop_copies,json=dropCopies,proto3,oneof"`
 }
 
+type Command_AddStock struct {
+	AddStock *AddStock `protobuf:"bytes,470,opt,name=add_stock,json=addStock,proto3,oneof"`
+}
+
 type Command_Export struct {
 	Export *Export `protobuf:"bytes,270,opt,name=export,proto3,oneof"`
 }
@@ -544,6 +558,8 @@ func (*Command_ArchiveUsage) isCommand_Kind() {}
 func (*Command_Refusal) isCommand_Kind() {}
 
 func (*Command_DropCopies) isCommand_Kind() {}
+
+func (*Command_AddStock) isCommand_Kind() {}
 
 func (*Command_Export) isCommand_Kind() {}
 
@@ -1172,6 +1188,7 @@ type Op struct {
 	Lent          *Lent                  `protobuf:"bytes,5,opt,name=lent,proto3" json:"lent,omitempty"`
 	Trim          *Trim                  `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
 	Stay          *Stay                  `protobuf:"bytes,30,opt,name=stay,proto3" json:"stay,omitempty"`
+	Adopt         *Adopt                 `protobuf:"bytes,47,opt,name=adopt,proto3" json:"adopt,omitempty"`
 	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"`              // with report: the attempt saved more than the one before it, though less than was once saved and lost
 	Cause         api.Cause              `protobuf:"varint,70,opt,name=cause,proto3,enum=tess.v1.Cause" json:"cause,omitempty"` // with report, whose own is ignored: a leader of release 0.6 passes that on unread
 	unknownFields protoimpl.UnknownFields
@@ -1257,6 +1274,13 @@ func (x *Op) GetStay() *Stay {
 	return nil
 }
 
+func (x *Op) GetAdopt() *Adopt {
+	if x != nil {
+		return x.Adopt
+	}
+	return nil
+}
+
 func (x *Op) GetRegained() bool {
 	if x != nil {
 		return x.Regained
@@ -1271,6 +1295,181 @@ func (x *Op) GetCause() api.Cause {
 	return api.Cause(0)
 }
 
+// AddStock lets a region's relays hand out some jobs. Those go on waiting, and the leader may bind them as before.
+type AddStock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Region        string                 `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	Tasks         []*api.StockedJobs     `protobuf:"bytes,2,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddStock) Reset() {
+	*x = AddStock{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddStock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddStock) ProtoMessage() {}
+
+func (x *AddStock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddStock.ProtoReflect.Descriptor instead.
+func (*AddStock) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *AddStock) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *AddStock) GetTasks() []*api.StockedJobs {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+// StockPage says in which regions' stocks some of a task's jobs have ever been.
+type StockPage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	Jobs          [][]byte               `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"` // for each region, a bit for each job of the page
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StockPage) Reset() {
+	*x = StockPage{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StockPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StockPage) ProtoMessage() {}
+
+func (x *StockPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StockPage.ProtoReflect.Descriptor instead.
+func (*StockPage) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StockPage) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *StockPage) GetJobs() [][]byte {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+// Adopt enters a handout in its job's history, once: as a live attempt, as its commit, or as one that came to nothing.
+type Adopt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Run           *Run                   `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`            // as in Op.bind, with attempt.started_ms
+	Report        *api.Report            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`      // as in Op.report, and with no outcome if it goes on
+	Finished      bool                   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"` // it goes on only to store its output
+	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it must come to nothing, if the registry has a reason
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Adopt) Reset() {
+	*x = Adopt{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Adopt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Adopt) ProtoMessage() {}
+
+func (x *Adopt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Adopt.ProtoReflect.Descriptor instead.
+func (*Adopt) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Adopt) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *Adopt) GetReport() *api.Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *Adopt) GetFinished() bool {
+	if x != nil {
+		return x.Finished
+	}
+	return false
+}
+
+func (x *Adopt) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 // Trim takes from a live attempt the steps that its pilot has given up. They wait as a new piece.
 type Trim struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1283,7 +1482,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1494,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1507,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Trim) GetId() *api.AttemptID {
@@ -1344,7 +1543,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1356,7 +1555,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1369,7 +1568,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fail) GetTask() uint64 {
@@ -1406,7 +1605,7 @@ type Stay struct {
 
 func (x *Stay) Reset() {
 	*x = Stay{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1617,7 @@ func (x *Stay) String() string {
 func (*Stay) ProtoMessage() {}
 
 func (x *Stay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1630,7 @@ func (x *Stay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stay.ProtoReflect.Descriptor instead.
 func (*Stay) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Stay) GetId() *api.AttemptID {
@@ -1473,7 +1672,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1684,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1697,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Lent) GetSite() string {
@@ -1529,7 +1728,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1740,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1753,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -1609,7 +1808,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1621,7 +1820,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1634,7 +1833,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -1713,7 +1912,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1924,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1937,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Start) GetTask() uint64 {
@@ -1821,7 +2020,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +2032,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +2045,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Register) GetFiles() []*api.File {
@@ -1866,7 +2065,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +2077,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +2090,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -1920,7 +2119,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1932,7 +2131,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1945,7 +2144,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -1996,7 +2195,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2207,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2220,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -2147,7 +2346,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2358,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2371,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Info) GetUser() string {
@@ -2470,6 +2669,7 @@ type Progress struct {
 	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`                                // jobs that it gained when it started
 	StrandedAge     int64                  `protobuf:"varint,90,opt,name=stranded_age,json=strandedAge,proto3" json:"stranded_age,omitempty"` // while it awaits others: since when every sweep has found it held, or 0
 	Priority        int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
+	Stocked         bool                   `protobuf:"varint,470,opt,name=stocked,proto3" json:"stocked,omitempty"`                         // it has a StockPage
 	Deliveries      uint32                 `protobuf:"varint,270,opt,name=deliveries,proto3" json:"deliveries,omitempty"`                   // how many the task, or the one that it retries, has had
 	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`             // 0 is for ever
 	ExpiresAge      int64                  `protobuf:"varint,272,opt,name=expires_age,json=expiresAge,proto3" json:"expires_age,omitempty"` // 0 while that time has not begun to run
@@ -2479,7 +2679,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2491,7 +2691,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2504,7 +2704,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -2738,6 +2938,13 @@ func (x *Progress) GetPriority() int32 {
 	return 0
 }
 
+func (x *Progress) GetStocked() bool {
+	if x != nil {
+		return x.Stocked
+	}
+	return false
+}
+
 func (x *Progress) GetDeliveries() uint32 {
 	if x != nil {
 		return x.Deliveries
@@ -2770,7 +2977,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +2989,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3002,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -2843,7 +3050,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3062,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3075,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -3031,7 +3238,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3043,7 +3250,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3056,7 +3263,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -3105,7 +3312,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3324,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3337,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -3215,7 +3422,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3227,7 +3434,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3240,7 +3447,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Reserve) GetUser() string {
@@ -3286,7 +3493,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3505,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3518,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reservation) GetUser() string {
@@ -3368,7 +3575,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3380,7 +3587,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3393,7 +3600,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -3428,7 +3635,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3440,7 +3647,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3453,7 +3660,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AddPack) GetUser() string {
@@ -3493,7 +3700,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3505,7 +3712,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3518,7 +3725,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -3580,7 +3787,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3592,7 +3799,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3605,7 +3812,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -3634,7 +3841,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3646,7 +3853,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3659,7 +3866,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Keep) GetUser() string {
@@ -3696,7 +3903,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3915,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3928,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -3765,7 +3972,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3984,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3997,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -3835,7 +4042,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4054,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4067,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -3908,7 +4115,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3920,7 +4127,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3933,7 +4140,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -3954,7 +4161,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3966,7 +4173,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3979,7 +4186,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -4010,7 +4217,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4022,7 +4229,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4035,7 +4242,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -4078,7 +4285,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4090,7 +4297,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4103,7 +4310,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -4147,7 +4354,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4159,7 +4366,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4172,7 +4379,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -4215,7 +4422,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4434,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4447,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -4281,7 +4488,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4293,7 +4500,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4306,7 +4513,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -4337,7 +4544,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4349,7 +4556,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4362,7 +4569,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -4455,7 +4662,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4674,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4687,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -4531,7 +4738,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4543,7 +4750,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4556,7 +4763,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Refusal) GetUser() string {
@@ -4604,7 +4811,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4616,7 +4823,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4629,7 +4836,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Account) GetName() string {
@@ -4692,7 +4899,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xe9\v\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/stock.proto\x1a\x0fapi/tasks.proto\"\xa2\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -4717,7 +4924,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x122\n" +
 	"\arefusal\x18P \x01(\v2\x16.tess.queue.v1.RefusalH\x00R\arefusal\x12=\n" +
 	"\vdrop_copies\x18\x8c\x01 \x01(\v2\x19.tess.queue.v1.DropCopiesH\x00R\n" +
-	"dropCopies\x120\n" +
+	"dropCopies\x127\n" +
+	"\tadd_stock\x18\xd6\x03 \x01(\v2\x17.tess.queue.v1.AddStockH\x00R\baddStock\x120\n" +
 	"\x06export\x18\x8e\x02 \x01(\v2\x15.tess.queue.v1.ExportH\x00R\x06export\x129\n" +
 	"\tdelivered\x18\x8f\x02 \x01(\v2\x18.tess.queue.v1.DeliveredH\x00R\tdelivered\x123\n" +
 	"\aprolong\x18\x90\x02 \x01(\v2\x16.tess.queue.v1.ProlongH\x00R\aprolong\x120\n" +
@@ -4776,7 +4984,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\xe3\x02\n" +
+	"keepUntold\"\x8f\x03\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
@@ -4784,9 +4992,21 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04fail\x18\x04 \x01(\v2\x13.tess.queue.v1.FailR\x04fail\x12'\n" +
 	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\x12'\n" +
 	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\x12'\n" +
-	"\x04stay\x18\x1e \x01(\v2\x13.tess.queue.v1.StayR\x04stay\x12\x1a\n" +
+	"\x04stay\x18\x1e \x01(\v2\x13.tess.queue.v1.StayR\x04stay\x12*\n" +
+	"\x05adopt\x18/ \x01(\v2\x14.tess.queue.v1.AdoptR\x05adopt\x12\x1a\n" +
 	"\bregained\x18< \x01(\bR\bregained\x12$\n" +
-	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"[\n" +
+	"\x05cause\x18F \x01(\x0e2\x0e.tess.v1.CauseR\x05cause\"N\n" +
+	"\bAddStock\x12\x16\n" +
+	"\x06region\x18\x01 \x01(\tR\x06region\x12*\n" +
+	"\x05tasks\x18\x02 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\"9\n" +
+	"\tStockPage\x12\x18\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\x12\x12\n" +
+	"\x04jobs\x18\x02 \x03(\fR\x04jobs\"\x8c\x01\n" +
+	"\x05Adopt\x12$\n" +
+	"\x03run\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x03run\x12'\n" +
+	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12\x1a\n" +
+	"\bfinished\x18\x03 \x01(\bR\bfinished\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +
@@ -4907,7 +5127,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\asampled\x18\xde\x02 \x01(\bR\asampled\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xa3\b\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbe\b\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -4943,7 +5163,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\askipped\x18, \x01(\rR\askipped\x12\x14\n" +
 	"\x05added\x18- \x01(\rR\x05added\x12!\n" +
 	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\x12\x1a\n" +
-	"\bpriority\x18n \x01(\x11R\bpriority\x12\x1f\n" +
+	"\bpriority\x18n \x01(\x11R\bpriority\x12\x19\n" +
+	"\astocked\x18\xd6\x03 \x01(\bR\astocked\x12\x1f\n" +
 	"\n" +
 	"deliveries\x18\x8e\x02 \x01(\rR\n" +
 	"deliveries\x12\x18\n" +
@@ -5135,7 +5356,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -5149,148 +5370,157 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*GroupQuotas)(nil),      // 9: tess.queue.v1.GroupQuotas
 	(*Batch)(nil),            // 10: tess.queue.v1.Batch
 	(*Op)(nil),               // 11: tess.queue.v1.Op
-	(*Trim)(nil),             // 12: tess.queue.v1.Trim
-	(*Fail)(nil),             // 13: tess.queue.v1.Fail
-	(*Stay)(nil),             // 14: tess.queue.v1.Stay
-	(*Lent)(nil),             // 15: tess.queue.v1.Lent
-	(*Run)(nil),              // 16: tess.queue.v1.Run
-	(*Submit)(nil),           // 17: tess.queue.v1.Submit
-	(*Start)(nil),            // 18: tess.queue.v1.Start
-	(*Register)(nil),         // 19: tess.queue.v1.Register
-	(*Page)(nil),             // 20: tess.queue.v1.Page
-	(*Seal)(nil),             // 21: tess.queue.v1.Seal
-	(*Plan)(nil),             // 22: tess.queue.v1.Plan
-	(*Info)(nil),             // 23: tess.queue.v1.Info
-	(*Progress)(nil),         // 24: tess.queue.v1.Progress
-	(*Cause)(nil),            // 25: tess.queue.v1.Cause
-	(*History)(nil),          // 26: tess.queue.v1.History
-	(*PieceState)(nil),       // 27: tess.queue.v1.PieceState
-	(*Control)(nil),          // 28: tess.queue.v1.Control
-	(*Reserve)(nil),          // 29: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 30: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 31: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 32: tess.queue.v1.AddPack
-	(*Software)(nil),         // 33: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 34: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 35: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 36: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 37: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 38: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 39: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 40: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 41: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 42: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 43: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 44: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 45: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 46: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 47: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 48: tess.queue.v1.Refusal
-	(*Account)(nil),          // 49: tess.queue.v1.Account
-	nil,                      // 50: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 51: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 52: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 53: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 54: tess.v1.Report
-	(*api.AttemptID)(nil),    // 55: tess.v1.AttemptID
-	(api.Cause)(0),           // 56: tess.v1.Cause
-	(*api.Attempt)(nil),      // 57: tess.v1.Attempt
-	(*api.Resources)(nil),    // 58: tess.v1.Resources
-	(*api.Lineage)(nil),      // 59: tess.v1.Lineage
-	(*api.File)(nil),         // 60: tess.v1.File
-	(*api.Needs)(nil),        // 61: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 62: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 63: tess.v1.Outcome
-	(*api.Omission)(nil),     // 64: tess.v1.Omission
-	(*api.Part)(nil),         // 65: tess.v1.Part
-	(*api.Stored)(nil),       // 66: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 67: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 68: tess.v1.Upload
+	(*AddStock)(nil),         // 12: tess.queue.v1.AddStock
+	(*StockPage)(nil),        // 13: tess.queue.v1.StockPage
+	(*Adopt)(nil),            // 14: tess.queue.v1.Adopt
+	(*Trim)(nil),             // 15: tess.queue.v1.Trim
+	(*Fail)(nil),             // 16: tess.queue.v1.Fail
+	(*Stay)(nil),             // 17: tess.queue.v1.Stay
+	(*Lent)(nil),             // 18: tess.queue.v1.Lent
+	(*Run)(nil),              // 19: tess.queue.v1.Run
+	(*Submit)(nil),           // 20: tess.queue.v1.Submit
+	(*Start)(nil),            // 21: tess.queue.v1.Start
+	(*Register)(nil),         // 22: tess.queue.v1.Register
+	(*Page)(nil),             // 23: tess.queue.v1.Page
+	(*Seal)(nil),             // 24: tess.queue.v1.Seal
+	(*Plan)(nil),             // 25: tess.queue.v1.Plan
+	(*Info)(nil),             // 26: tess.queue.v1.Info
+	(*Progress)(nil),         // 27: tess.queue.v1.Progress
+	(*Cause)(nil),            // 28: tess.queue.v1.Cause
+	(*History)(nil),          // 29: tess.queue.v1.History
+	(*PieceState)(nil),       // 30: tess.queue.v1.PieceState
+	(*Control)(nil),          // 31: tess.queue.v1.Control
+	(*Reserve)(nil),          // 32: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 33: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 34: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 35: tess.queue.v1.AddPack
+	(*Software)(nil),         // 36: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 37: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 38: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 39: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 40: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 41: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 42: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 43: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 44: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 45: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 46: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 47: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 48: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 49: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 50: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 51: tess.queue.v1.Refusal
+	(*Account)(nil),          // 52: tess.queue.v1.Account
+	nil,                      // 53: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 54: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 55: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 56: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 57: tess.v1.Report
+	(*api.AttemptID)(nil),    // 58: tess.v1.AttemptID
+	(api.Cause)(0),           // 59: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 60: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 61: tess.v1.Attempt
+	(*api.Resources)(nil),    // 62: tess.v1.Resources
+	(*api.Lineage)(nil),      // 63: tess.v1.Lineage
+	(*api.File)(nil),         // 64: tess.v1.File
+	(*api.Needs)(nil),        // 65: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 66: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 67: tess.v1.Outcome
+	(*api.Omission)(nil),     // 68: tess.v1.Omission
+	(*api.Part)(nil),         // 69: tess.v1.Part
+	(*api.Stored)(nil),       // 70: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 71: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 72: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	17, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	28, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	29, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	35, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	37, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	38, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	40, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	36, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	20, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	31, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	32, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	38, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	40, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	41, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	43, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	39, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	10, // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	18, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	32, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	34, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	36, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	19, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	41, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	39, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	43, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	48, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	21, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	35, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	37, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	39, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	22, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	44, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	42, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	46, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	51, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
 	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
-	4,  // 20: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
-	5,  // 21: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
-	7,  // 22: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
-	8,  // 23: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
-	9,  // 24: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
-	35, // 25: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 26: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
-	6,  // 27: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	50, // 28: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
-	11, // 29: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	16, // 30: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	54, // 31: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	55, // 32: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	13, // 33: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	15, // 34: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	12, // 35: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	14, // 36: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
-	56, // 37: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	55, // 38: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	55, // 39: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	57, // 40: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	58, // 41: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	23, // 42: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	20, // 43: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	21, // 44: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	59, // 45: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	20, // 46: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	21, // 47: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	23, // 48: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	59, // 49: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	60, // 50: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	61, // 51: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	51, // 52: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	52, // 53: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	62, // 54: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	53, // 55: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 56: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	25, // 57: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	63, // 58: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	16, // 59: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	25, // 60: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	64, // 61: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	27, // 62: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	65, // 63: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	26, // 64: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 65: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	66, // 66: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	31, // 67: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	60, // 68: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	67, // 69: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	68, // 70: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	33, // 71: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	60, // 72: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	42, // 73: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	66, // 74: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	44, // 75: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	66, // 76: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	49, // 77: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	78, // [78:78] is the sub-list for method output_type
-	78, // [78:78] is the sub-list for method input_type
-	78, // [78:78] is the sub-list for extension type_name
-	78, // [78:78] is the sub-list for extension extendee
-	0,  // [0:78] is the sub-list for field type_name
+	12, // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
+	4,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
+	5,  // 22: tess.queue.v1.Command.delivered:type_name -> tess.queue.v1.Delivered
+	7,  // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
+	8,  // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
+	9,  // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
+	38, // 26: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 27: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
+	6,  // 28: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
+	53, // 29: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	11, // 30: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	19, // 31: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	57, // 32: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	58, // 33: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	16, // 34: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	18, // 35: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	15, // 36: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	17, // 37: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	14, // 38: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
+	59, // 39: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	60, // 40: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	19, // 41: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
+	57, // 42: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	58, // 43: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	58, // 44: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	61, // 45: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	62, // 46: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	26, // 47: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	23, // 48: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	24, // 49: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	63, // 50: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	23, // 51: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	24, // 52: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	26, // 53: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	63, // 54: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	64, // 55: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	65, // 56: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	54, // 57: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	55, // 58: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	66, // 59: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	56, // 60: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 61: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	28, // 62: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	67, // 63: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19, // 64: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	28, // 65: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	68, // 66: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	30, // 67: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	69, // 68: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	29, // 69: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 70: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	70, // 71: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	34, // 72: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	64, // 73: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	71, // 74: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	72, // 75: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	36, // 76: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	64, // 77: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	45, // 78: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	70, // 79: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	47, // 80: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	70, // 81: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	52, // 82: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	83, // [83:83] is the sub-list for method output_type
+	83, // [83:83] is the sub-list for method input_type
+	83, // [83:83] is the sub-list for extension type_name
+	83, // [83:83] is the sub-list for extension extendee
+	0,  // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -5319,6 +5549,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_ArchiveUsage)(nil),
 		(*Command_Refusal)(nil),
 		(*Command_DropCopies)(nil),
+		(*Command_AddStock)(nil),
 		(*Command_Export)(nil),
 		(*Command_Delivered)(nil),
 		(*Command_Prolong)(nil),
@@ -5332,7 +5563,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   53,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

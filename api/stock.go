@@ -1,0 +1,25 @@
+package api
+
+// CutLeases is how long a region is expected to work with no leader: four hours by default.
+// Its stock is sized for that, the leader waits so long for its attempts, and its pilots for the leader.
+const CutLeases = 240
+
+// AttemptKey is an AttemptID that can be compared.
+type AttemptKey struct {
+	Task, Handout       uint64
+	Job, Piece, Attempt uint32
+}
+
+// Key returns id's.
+func (id *AttemptID) Key() AttemptKey {
+	return AttemptKey{id.GetTask(), id.GetHandout(), id.GetJob(), id.GetPiece(), id.GetAttempt()}
+}
+
+// Add appends a job. Those of one task should come together.
+func (s *Stock) Add(task uint64, job uint32) {
+	if n := len(s.Tasks); n == 0 || s.Tasks[n-1].GetTask() != task {
+		s.Tasks = append(s.Tasks, &StockedJobs{Task: task})
+	}
+	last := s.Tasks[len(s.Tasks)-1]
+	last.Jobs = append(last.Jobs, job)
+}
