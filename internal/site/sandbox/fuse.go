@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -85,12 +86,18 @@ func ServeFuse[S any](c *Sandbox, start func(device *os.File) (*S, error)) (*S, 
 	return server, nil
 }
 
-// Pending lists the signals that wait to be taken by a thread, which is given by its number in the sandbox.
+// Pending lists the signals that wait to be taken by a thread, and the one that is ending it. The thread is given by its number in the sandbox.
 // One that cannot be looked at counts as hung up on. It may be called at any time.
 func (c *Sandbox) Pending(thread uint32) (signals []syscall.Signal) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/root/proc/%d/status", c.supervisor.Pid, thread))
-	if err != nil {
+	dir := fmt.Sprintf("/proc/%d/root/proc/%d/task/%[2]d/", c.supervisor.Pid, thread)
+	text, err := os.ReadFile(dir + "status")
+	stat, _ := os.ReadFile(dir + "stat")
+	var exit syscall.WaitStatus // the last field
+	if _, unread := fmt.Sscan(string(stat[bytes.LastIndexByte(stat, ' ')+1:]), &exit); err != nil || unread != nil {
 		return []syscall.Signal{unix.SIGHUP}
+	}
+	if exit.Signaled() {
+		signals = append(signals, exit.Signal())
 	}
 	for status, s := string(text), syscall.Signal(1); s <= 64; s++ {
 		if (inMask(status, "SigPnd", s) || inMask(status, "ShdPnd", s)) && !inMask(status, "SigBlk", s) && !inMask(status, "SigIgn", s) {

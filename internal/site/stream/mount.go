@@ -23,6 +23,7 @@ import (
 
 // A read of a file cannot time out, but a signal can end its reader or unwind it. The kernel tells of each signal that comes during a read.
 // If that read was held up it gets EINTR, and spoils the run. Asking again proves nothing: a reader that has ignored the error does that for its next record.
+// A signal that ends a process while it has a held-up file open spoils the run too.
 
 // mappedAhead is how much the kernel reads around a page that it lacks.
 const mappedAhead = 128 << 10
@@ -34,7 +35,7 @@ type Mount struct {
 	direct  bool // files that bypass the kernel's cache can be mapped, as since Linux 6.6
 }
 
-// NewMount serves a mounted FUSE device, which the caller may then close. pending lists the signals that wait for a reader's thread.
+// NewMount serves a mounted FUSE device, which the caller may then close. pending lists the signals that wait for a reader's thread, or are ending it.
 func NewMount(device *os.File, pending func(thread uint32) []syscall.Signal) (*Mount, error) {
 	return newMount(device, pending, fuse.CAP_DIRECT_IO_ALLOW_MMAP)
 }
@@ -119,6 +120,7 @@ type openFile struct {
 	handle
 	run   *run
 	sight *sight
+	since time.Time
 }
 
 var _ interface {
@@ -146,11 +148,21 @@ func (f *file) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Err
 	if f.mount.direct && strings.Contains(path.Base(f.input.GetFile().GetPath()), ".root") {
 		flags |= fuse.FOPEN_DIRECT_IO
 	}
-	return &openFile{handle{input: f.input}, r, f.session.sight(f.input)}, flags, 0
+	return &openFile{handle{input: f.input}, r, f.session.sight(f.input), time.Now()}, flags, 0
 }
 
-// Flush declines, so that closing a file never waits for the pilot.
-func (*file) Flush(context.Context, fs.FileHandle) syscall.Errno { return unix.ENOSYS }
+// Flush hears of each process that closes the file, before its parent can hear of its end. It catches one that is killed between two reads.
+func (f *file) Flush(ctx context.Context, h fs.FileHandle) syscall.Errno {
+	open := h.(*openFile)
+	resp := &response{handle: &open.handle, began: open.since}
+	if !f.session.join(resp) {
+		return 0
+	}
+	defer resp.run.requests.Done()
+	caller, _ := fuse.FromContext(ctx)
+	resp.end(!resp.heldUp() || !slices.ContainsFunc(f.mount.pending(caller.Pid), mayBeTimeout))
+	return 0
+}
 
 func (f *file) Release(_ context.Context, h fs.FileHandle) syscall.Errno {
 	h.(*openFile).run.noteFile(f.input, -1)
@@ -192,18 +204,20 @@ func (f *file) Read(ctx context.Context, open fs.FileHandle, dest []byte, offset
 // interrupted waits for a read's bytes, unless it is held up and its reader has a signal that may stand for a timeout.
 // The kernel tells only of a read's first signal.
 func (m *Mount) interrupted(g *gathering, thread uint32) bool {
-	harmless := []syscall.Signal{unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGPROF, unix.SIGVTALRM}
 	for {
 		ctx, cancel := context.WithTimeout(context.Background(), tick)
 		ended := g.await(ctx) == nil || ctx.Err() == nil
 		cancel()
 		signals := m.pending(thread)
-		if slices.Contains(signals, unix.SIGKILL) ||
-			g.resp.heldUp() && slices.ContainsFunc(signals, func(s syscall.Signal) bool { return !slices.Contains(harmless, s) }) {
+		if slices.Contains(signals, unix.SIGKILL) || g.resp.heldUp() && slices.ContainsFunc(signals, mayBeTimeout) {
 			return true
 		}
 		if ended {
 			return false
 		}
 	}
+}
+
+func mayBeTimeout(s syscall.Signal) bool {
+	return !slices.Contains([]syscall.Signal{unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH, unix.SIGSTOP, unix.SIGTSTP, unix.SIGCONT, unix.SIGPROF, unix.SIGVTALRM}, s)
 }

@@ -126,6 +126,30 @@ func TestShortWaitsForOneFileAddUp(t *testing.T) {
 	})
 }
 
+func TestAReaderThatIsKilledBetweenReadsSpoilsTheRunIfItsFileWasHeldUp(t *testing.T) {
+	t.Parallel()
+	const threads = `python3 -c 'import os, threading, time; [threading.Thread(target=time.sleep, args=(99,), daemon=True).start() for _ in range(9)]; os.read(0, 9); `
+	for name, c := range map[string]struct {
+		script string
+		slack  time.Duration
+		want   error
+	}{
+		"by a timer":         {threads + `os.kill(os.getpid(), 14); time.sleep(99)' <"$0"; true`, 0, ErrGaveUp},
+		"by its pipe":        {`cat "$0" | timeout 0.1 wc -c; true`, 0, ErrGaveUp},
+		"it exits":           {threads + `' <"$0"`, 0, nil},
+		"it has had enough":  {`head -c 9 "$0" >/dev/null`, 0, nil},
+		"it was not held up": {`cat "$0" | timeout 0.1 wc -c; true`, time.Hour, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			onEachKernel(t, 100, c.slack, func(b *mountedBench) {
+				b.stall(6 * patience)
+				b.prints(c.script, "")
+				b.settles(c.want)
+			})
+		})
+	}
+}
+
 func TestShortWaitsForAllFilesAddUpForAProgramThatExpectsNone(t *testing.T) {
 	onEachKernel(t, 20<<20, 0, func(b *mountedBench) {
 		r := b.current()

@@ -133,6 +133,7 @@ func TestALateRootAnswerMustBeAskedForAgain(t *testing.T) {
 			t.Run(name+" after a "+cause, func(t *testing.T) {
 				b := newBench(t, 100, 0)
 				client, f := b.openRoot()
+				b.current().requests.Wait() // a freeze before the open is judged may have come before its answer was sent
 				holdUp(b)
 				client.tell(3013, nil, f, 0, 0, 10)
 				if status, _ := client.hear(); status != 4005 {
