@@ -75,6 +75,8 @@ const (
 	DatasetsAddDatasetProcedure = "/tess.v1.Datasets/AddDataset"
 	// DatasetsRemoveDatasetProcedure is the fully-qualified name of the Datasets's RemoveDataset RPC.
 	DatasetsRemoveDatasetProcedure = "/tess.v1.Datasets/RemoveDataset"
+	// DatasetsShareDatasetProcedure is the fully-qualified name of the Datasets's ShareDataset RPC.
+	DatasetsShareDatasetProcedure = "/tess.v1.Datasets/ShareDataset"
 	// DatasetsListArchiveProcedure is the fully-qualified name of the Datasets's ListArchive RPC.
 	DatasetsListArchiveProcedure = "/tess.v1.Datasets/ListArchive"
 	// DatasetsFindAliasesProcedure is the fully-qualified name of the Datasets's FindAliases RPC.
@@ -662,6 +664,8 @@ type DatasetsClient interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
 	// RemoveDataset removes one version, and an upload's files with it. The archive is never changed.
 	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
+	// ShareDataset changes which groups own and may read the versions of a name that the caller may change.
+	ShareDataset(context.Context, *ShareDatasetRequest) (*ListDatasetsResponse, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
@@ -697,6 +701,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+DatasetsRemoveDatasetProcedure,
 			connect.WithSchema(datasetsMethods.ByName("RemoveDataset")),
+			connect.WithClientOptions(opts...),
+		),
+		shareDataset: connect.NewClient[ShareDatasetRequest, ListDatasetsResponse](
+			httpClient,
+			baseURL+DatasetsShareDatasetProcedure,
+			connect.WithSchema(datasetsMethods.ByName("ShareDataset")),
 			connect.WithClientOptions(opts...),
 		),
 		listArchive: connect.NewClient[ListArchiveRequest, ListArchiveResponse](
@@ -748,6 +758,7 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 type datasetsClient struct {
 	addDataset    *connect.Client[AddDatasetRequest, Dataset]
 	removeDataset *connect.Client[RemoveDatasetRequest, Dataset]
+	shareDataset  *connect.Client[ShareDatasetRequest, ListDatasetsResponse]
 	listArchive   *connect.Client[ListArchiveRequest, ListArchiveResponse]
 	findAliases   *connect.Client[FindAliasesRequest, FindAliasesResponse]
 	forgetFiles   *connect.Client[ForgetFilesRequest, ForgetFilesResponse]
@@ -769,6 +780,15 @@ func (c *datasetsClient) AddDataset(ctx context.Context, req *AddDatasetRequest)
 // RemoveDataset calls tess.v1.Datasets.RemoveDataset.
 func (c *datasetsClient) RemoveDataset(ctx context.Context, req *RemoveDatasetRequest) (*Dataset, error) {
 	response, err := c.removeDataset.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ShareDataset calls tess.v1.Datasets.ShareDataset.
+func (c *datasetsClient) ShareDataset(ctx context.Context, req *ShareDatasetRequest) (*ListDatasetsResponse, error) {
+	response, err := c.shareDataset.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -843,6 +863,8 @@ type DatasetsHandler interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
 	// RemoveDataset removes one version, and an upload's files with it. The archive is never changed.
 	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
+	// ShareDataset changes which groups own and may read the versions of a name that the caller may change.
+	ShareDataset(context.Context, *ShareDatasetRequest) (*ListDatasetsResponse, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
@@ -874,6 +896,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		DatasetsRemoveDatasetProcedure,
 		svc.RemoveDataset,
 		connect.WithSchema(datasetsMethods.ByName("RemoveDataset")),
+		connect.WithHandlerOptions(opts...),
+	)
+	datasetsShareDatasetHandler := connect.NewUnaryHandlerSimple(
+		DatasetsShareDatasetProcedure,
+		svc.ShareDataset,
+		connect.WithSchema(datasetsMethods.ByName("ShareDataset")),
 		connect.WithHandlerOptions(opts...),
 	)
 	datasetsListArchiveHandler := connect.NewUnaryHandlerSimple(
@@ -924,6 +952,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 			datasetsAddDatasetHandler.ServeHTTP(w, r)
 		case DatasetsRemoveDatasetProcedure:
 			datasetsRemoveDatasetHandler.ServeHTTP(w, r)
+		case DatasetsShareDatasetProcedure:
+			datasetsShareDatasetHandler.ServeHTTP(w, r)
 		case DatasetsListArchiveProcedure:
 			datasetsListArchiveHandler.ServeHTTP(w, r)
 		case DatasetsFindAliasesProcedure:
@@ -953,6 +983,10 @@ func (UnimplementedDatasetsHandler) AddDataset(context.Context, *AddDatasetReque
 
 func (UnimplementedDatasetsHandler) RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.RemoveDataset is not implemented"))
+}
+
+func (UnimplementedDatasetsHandler) ShareDataset(context.Context, *ShareDatasetRequest) (*ListDatasetsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ShareDataset is not implemented"))
 }
 
 func (UnimplementedDatasetsHandler) ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error) {

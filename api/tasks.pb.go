@@ -3374,7 +3374,7 @@ func (x *Visit) GetEndedMs() int64 {
 	return 0
 }
 
-// AddDatasetRequest has exactly one of paths, files, from_task and upload.
+// AddDatasetRequest has exactly one of paths, files, from_task, from_tasks and upload.
 // A long list of files comes in several requests with one key, sorted by path in byte order across all of them.
 type AddDatasetRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -3391,8 +3391,12 @@ type AddDatasetRequest struct {
 	SkipEmptyFolders bool                   `protobuf:"varint,11,opt,name=skip_empty_folders,json=skipEmptyFolders,proto3" json:"skip_empty_folders,omitempty"` // the empty folders below the paths are known to be unused
 	// Further names of the dataset's files, which are found by name and are not counted. They go beside `files`,
 	// before the last request ends, or are the paths of members of `upload`.
-	Aliases       []*File `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	ExpectFiles   uint64  `protobuf:"varint,13,opt,name=expect_files,json=expectFiles,proto3" json:"expect_files,omitempty"` // if set, the last request is refused unless the dataset would have just so many
+	Aliases       []*File  `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	ExpectFiles   uint64   `protobuf:"varint,13,opt,name=expect_files,json=expectFiles,proto3" json:"expect_files,omitempty"`    // if set, the last request is refused unless the dataset would have just so many
+	Group         string   `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                                    // one of the caller's, to own this version and later ones; if empty, that of the version before
+	FromTasks     []uint64 `protobuf:"varint,31,rep,packed,name=from_tasks,json=fromTasks,proto3" json:"from_tasks,omitempty"`   // complete tasks; the outputs of several are named TASK.JOB/NAME
+	Extends       uint32   `protobuf:"varint,32,opt,name=extends,proto3" json:"extends,omitempty"`                               // with from_tasks: keep the files of this version, which must still be the newest
+	AllowOverlap  bool     `protobuf:"varint,33,opt,name=allow_overlap,json=allowOverlap,proto3" json:"allow_overlap,omitempty"` // though two of the tasks have read the same file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3518,6 +3522,34 @@ func (x *AddDatasetRequest) GetExpectFiles() uint64 {
 	return 0
 }
 
+func (x *AddDatasetRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *AddDatasetRequest) GetFromTasks() []uint64 {
+	if x != nil {
+		return x.FromTasks
+	}
+	return nil
+}
+
+func (x *AddDatasetRequest) GetExtends() uint32 {
+	if x != nil {
+		return x.Extends
+	}
+	return 0
+}
+
+func (x *AddDatasetRequest) GetAllowOverlap() bool {
+	if x != nil {
+		return x.AllowOverlap
+	}
+	return false
+}
+
 type Dataset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3526,7 +3558,9 @@ type Dataset struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	AddedMs       int64                  `protobuf:"varint,6,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
-	Aliases       uint64                 `protobuf:"varint,7,opt,name=aliases,proto3" json:"aliases,omitempty"` // further names of its files
+	Aliases       uint64                 `protobuf:"varint,7,opt,name=aliases,proto3" json:"aliases,omitempty"`                         // further names of its files
+	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                             // whose members may do all that the owner may
+	SharedWith    []string               `protobuf:"bytes,31,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // further groups that may read it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3610,6 +3644,88 @@ func (x *Dataset) GetAliases() uint64 {
 	return 0
 }
 
+func (x *Dataset) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Dataset) GetSharedWith() []string {
+	if x != nil {
+		return x.SharedWith
+	}
+	return nil
+}
+
+type ShareDatasetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME, or NAME@VERSION for that version alone
+	With          []string               `protobuf:"bytes,2,rep,name=with,proto3" json:"with,omitempty"`
+	Without       []string               `protobuf:"bytes,3,rep,name=without,proto3" json:"without,omitempty"`
+	Group         string                 `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"` // one of the caller's, to own it from now on
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShareDatasetRequest) Reset() {
+	*x = ShareDatasetRequest{}
+	mi := &file_api_tasks_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShareDatasetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShareDatasetRequest) ProtoMessage() {}
+
+func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
+func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ShareDatasetRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ShareDatasetRequest) GetWith() []string {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *ShareDatasetRequest) GetWithout() []string {
+	if x != nil {
+		return x.Without
+	}
+	return nil
+}
+
+func (x *ShareDatasetRequest) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 type WarmDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME or NAME@VERSION
@@ -3619,7 +3735,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3631,7 +3747,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3644,7 +3760,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -3664,7 +3780,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3792,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3805,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3715,7 +3831,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3727,7 +3843,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3740,7 +3856,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -3765,7 +3881,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3777,7 +3893,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3790,7 +3906,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -3845,7 +3961,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3857,7 +3973,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3870,7 +3986,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3897,7 +4013,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3909,7 +4025,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3922,7 +4038,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3949,7 +4065,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4077,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4090,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4000,7 +4116,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4012,7 +4128,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4025,7 +4141,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4043,7 +4159,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4055,7 +4171,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4068,7 +4184,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 type ListDatasetsResponse struct {
@@ -4080,7 +4196,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4092,7 +4208,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4105,7 +4221,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4126,7 +4242,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4138,7 +4254,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4151,7 +4267,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4187,7 +4303,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4199,7 +4315,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4212,7 +4328,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4254,7 +4370,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4266,7 +4382,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4279,7 +4395,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4313,7 +4429,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4441,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4454,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4367,7 +4483,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4495,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4508,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4432,7 +4548,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4444,7 +4560,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4457,7 +4573,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4476,7 +4592,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4488,7 +4604,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4501,7 +4617,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4520,7 +4636,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4532,7 +4648,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4545,7 +4661,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4564,7 +4680,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4576,7 +4692,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4589,7 +4705,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -4609,7 +4725,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4621,7 +4737,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4634,7 +4750,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -4659,7 +4775,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4671,7 +4787,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4684,7 +4800,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 type TombstonesRequest struct {
@@ -4697,7 +4813,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4709,7 +4825,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4722,7 +4838,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4749,7 +4865,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4761,7 +4877,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4774,7 +4890,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5123,7 +5239,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x8e\x03\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x82\x04\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -5138,7 +5254,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	" \x01(\bR\aprivate\x12,\n" +
 	"\x12skip_empty_folders\x18\v \x01(\bR\x10skipEmptyFolders\x12'\n" +
 	"\aaliases\x18\f \x03(\v2\r.tess.v1.FileR\aaliases\x12!\n" +
-	"\fexpect_files\x18\r \x01(\x04R\vexpectFiles\"\xae\x01\n" +
+	"\fexpect_files\x18\r \x01(\x04R\vexpectFiles\x12\x14\n" +
+	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1d\n" +
+	"\n" +
+	"from_tasks\x18\x1f \x03(\x04R\tfromTasks\x12\x18\n" +
+	"\aextends\x18  \x01(\rR\aextends\x12#\n" +
+	"\rallow_overlap\x18! \x01(\bR\fallowOverlap\"\xe5\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -5146,7 +5267,15 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
 	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\x12\x18\n" +
-	"\aaliases\x18\a \x01(\x04R\aaliases\"(\n" +
+	"\aaliases\x18\a \x01(\x04R\aaliases\x12\x14\n" +
+	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1f\n" +
+	"\vshared_with\x18\x1f \x03(\tR\n" +
+	"sharedWith\"m\n" +
+	"\x13ShareDatasetRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04with\x18\x02 \x03(\tR\x04with\x12\x18\n" +
+	"\awithout\x18\x03 \x03(\tR\awithout\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\tR\x05group\"(\n" +
 	"\x12WarmDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"<\n" +
 	"\x14RemoveDatasetRequest\x12\x12\n" +
@@ -5243,11 +5372,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xf0\x04\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xbd\x05\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
-	"\rRemoveDataset\x12\x1d.tess.v1.RemoveDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
+	"\rRemoveDataset\x12\x1d.tess.v1.RemoveDatasetRequest\x1a\x10.tess.v1.Dataset\x12K\n" +
+	"\fShareDataset\x12\x1c.tess.v1.ShareDatasetRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12H\n" +
 	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12H\n" +
 	"\vForgetFiles\x12\x1b.tess.v1.ForgetFilesRequest\x1a\x1c.tess.v1.ForgetFilesResponse\x12K\n" +
@@ -5275,7 +5405,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 74)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -5319,126 +5449,127 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Visit)(nil),                // 39: tess.v1.Visit
 	(*AddDatasetRequest)(nil),    // 40: tess.v1.AddDatasetRequest
 	(*Dataset)(nil),              // 41: tess.v1.Dataset
-	(*WarmDatasetRequest)(nil),   // 42: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 43: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 44: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 45: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 46: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 47: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 48: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 49: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 50: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 51: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 52: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 53: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 54: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 55: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 56: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 57: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 58: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 59: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 60: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 61: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 62: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 63: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 64: tess.v1.TombstonesResponse
-	nil,                          // 65: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 66: tess.v1.JobSpec.EnvEntry
-	nil,                          // 67: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 68: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 69: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 70: tess.v1.Job.LabelsEntry
-	nil,                          // 71: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 72: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 73: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 74: tess.v1.Program
-	(*Needs)(nil),                // 75: tess.v1.Needs
-	(*Keeping)(nil),              // 76: tess.v1.Keeping
-	(*Stored)(nil),               // 77: tess.v1.Stored
-	(*Manifest)(nil),             // 78: tess.v1.Manifest
-	(*Node)(nil),                 // 79: tess.v1.Node
-	(*Binding)(nil),              // 80: tess.v1.Binding
-	(*Directory)(nil),            // 81: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 82: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 83: tess.v1.Expiry
-	(*AttemptID)(nil),            // 84: tess.v1.AttemptID
-	(Outcome)(0),                 // 85: tess.v1.Outcome
-	(*Usage)(nil),                // 86: tess.v1.Usage
-	(Cause)(0),                   // 87: tess.v1.Cause
-	(*File)(nil),                 // 88: tess.v1.File
-	(*Input)(nil),                // 89: tess.v1.Input
+	(*ShareDatasetRequest)(nil),  // 42: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 43: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 44: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 45: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 46: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 47: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 48: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 49: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 50: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 51: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 52: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 53: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 54: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 55: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 56: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 57: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 58: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 59: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 60: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 61: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 62: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 63: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 64: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 65: tess.v1.TombstonesResponse
+	nil,                          // 66: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 67: tess.v1.JobSpec.EnvEntry
+	nil,                          // 68: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 69: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 70: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 71: tess.v1.Job.LabelsEntry
+	nil,                          // 72: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 73: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 74: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 75: tess.v1.Program
+	(*Needs)(nil),                // 76: tess.v1.Needs
+	(*Keeping)(nil),              // 77: tess.v1.Keeping
+	(*Stored)(nil),               // 78: tess.v1.Stored
+	(*Manifest)(nil),             // 79: tess.v1.Manifest
+	(*Node)(nil),                 // 80: tess.v1.Node
+	(*Binding)(nil),              // 81: tess.v1.Binding
+	(*Directory)(nil),            // 82: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 83: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 84: tess.v1.Expiry
+	(*AttemptID)(nil),            // 85: tess.v1.AttemptID
+	(Outcome)(0),                 // 86: tess.v1.Outcome
+	(*Usage)(nil),                // 87: tess.v1.Usage
+	(Cause)(0),                   // 88: tess.v1.Cause
+	(*File)(nil),                 // 89: tess.v1.File
+	(*Input)(nil),                // 90: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	74, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	75, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	75, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	76, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	76, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
-	75, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	65, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	66, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	77, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	78, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	79, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	77, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	76, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	66, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	67, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	78, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	79, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	80, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 16: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	67, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	80, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	75, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	68, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	81, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	76, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 20: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 21: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	68, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	76, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	80, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	81, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	82, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	83, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	69, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	77, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	81, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	82, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	83, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	84, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	17, // 28: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 29: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	79, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	69, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	80, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	70, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 32: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	70, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	71, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	29, // 34: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	84, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	85, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	86, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	77, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	87, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	85, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	86, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	87, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	78, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	88, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	17, // 40: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 41: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 42: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	79, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	80, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 44: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	28, // 45: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	29, // 46: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	27, // 47: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	75, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	76, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 49: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	36, // 50: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	39, // 51: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	84, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	88, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	85, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	89, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 54: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	88, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	88, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	71, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	88, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	88, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	89, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	89, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	72, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	89, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	89, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
 	41, // 60: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	41, // 61: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	72, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	88, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	89, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	81, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	73, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	84, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	84, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	61, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	73, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	89, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	90, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	82, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	74, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	85, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	85, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	62, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
 	4,  // 70: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
 	6,  // 71: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
 	8,  // 72: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
@@ -5455,48 +5586,50 @@ var file_api_tasks_proto_depIdxs = []int32{
 	34, // 83: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
 	37, // 84: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
 	40, // 85: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	43, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	46, // 87: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	44, // 88: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	48, // 89: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	50, // 90: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	52, // 91: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	42, // 92: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	54, // 93: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	56, // 94: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	63, // 95: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	60, // 96: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	58, // 97: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 98: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 99: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 100: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 101: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 102: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 103: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 104: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 105: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 106: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 107: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 108: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	31, // 109: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	33, // 110: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	35, // 111: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	38, // 112: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	41, // 113: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	41, // 114: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	47, // 115: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	45, // 116: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	49, // 117: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	51, // 118: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	53, // 119: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	41, // 120: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	55, // 121: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	57, // 122: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	64, // 123: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	62, // 124: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	59, // 125: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	98, // [98:126] is the sub-list for method output_type
-	70, // [70:98] is the sub-list for method input_type
+	44, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	42, // 87: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	47, // 88: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	45, // 89: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	49, // 90: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	51, // 91: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	53, // 92: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	43, // 93: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	55, // 94: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	57, // 95: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	64, // 96: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	61, // 97: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	59, // 98: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 99: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 100: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 101: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 102: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 103: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 104: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 105: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 106: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 107: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 108: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 109: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	31, // 110: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	33, // 111: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	35, // 112: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	38, // 113: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	41, // 114: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	41, // 115: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	52, // 116: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	48, // 117: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	46, // 118: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	50, // 119: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	52, // 120: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	54, // 121: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	41, // 122: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	56, // 123: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	58, // 124: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	65, // 125: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	63, // 126: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	60, // 127: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	99, // [99:128] is the sub-list for method output_type
+	70, // [70:99] is the sub-list for method input_type
 	70, // [70:70] is the sub-list for extension type_name
 	70, // [70:70] is the sub-list for extension extendee
 	0,  // [0:70] is the sub-list for field type_name
@@ -5522,7 +5655,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   74,
+			NumMessages:   75,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

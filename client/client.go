@@ -42,6 +42,7 @@ type Client struct {
 	patience    time.Duration
 	notes       func(string)
 	expectFiles uint64
+	group       string
 }
 
 // connections is what the clients made by As and WithPatience share.

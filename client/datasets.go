@@ -31,10 +31,13 @@ func (c *Client) Expecting(files uint64) *Client {
 
 // add sends a request that may make a dataset.
 func (c *Client) add(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
-	req.ExpectFiles = c.expectFiles
+	req.ExpectFiles, req.Group = c.expectFiles, c.group
 	d, err := c.Datasets.AddDataset(ctx, req)
 	if err == nil && !req.GetMore() && c.expectFiles > 0 && d.GetFiles() != c.expectFiles { // a leader of release 0.6 does not check
 		return nil, fmt.Errorf("%s was added with %d files, and %d are expected: remove it", Versioned(d), d.GetFiles(), c.expectFiles)
+	}
+	if err == nil && !req.GetMore() && c.group != "" && d.GetGroup() != c.group {
+		return nil, fmt.Errorf("%s was added, but is not the group's: upgrade the matchmakers, and then give it away with `tess dataset share`", Versioned(d))
 	}
 	return d, err
 }

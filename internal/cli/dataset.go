@@ -17,15 +17,15 @@ import (
 )
 
 func newDatasetCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "dataset", Short: "Add, list, show and remove datasets"}
-	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand(), newDatasetWarmCommand(), newDatasetRemoveCommand())
+	cmd := &cobra.Command{Use: "dataset", Short: "Add, list, show, share and remove datasets"}
+	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand(), newDatasetWarmCommand(), newDatasetShareCommand(), newDatasetRemoveCommand())
 	return cmd
 }
 
 func newDatasetAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME [PATH...]",
-		Short: "Register files of the archive, or a task's outputs, as a dataset",
+		Short: "Register files of the archive, or tasks' outputs, as a dataset",
 		Long: `Register files and folders of the archive, where they lie, as a dataset. Paths start at the archive's root,
 and may be patterns such as 'run2026/*/muon*.root', in quotes, where ** is any depth. Each must match something.
 Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the newest.
@@ -36,30 +36,40 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 	}
 	asJSON := jsonFlag(cmd)
 	from := cmd.Flags().String("from", "", "take the files from a list or a Rucio replica dump in `FILE`; - is standard input")
-	task := cmd.Flags().Uint64("from-task", 0, "take the outputs of this complete `TASK`")
+	var tasks list
+	cmd.Flags().Var(&tasks, "from-task", "take the outputs of this complete `TASK`; may repeat")
+	extend := cmd.Flags().Bool("extend", false, "with --from-task, keep the files of the newest version too, and pick outputs by its --glob")
+	overlap := cmd.Flags().Bool("allow-overlap", false, "with --from-task, join tasks that have read the same file")
+	group := groupFlag(cmd)
 	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
 	skipEmpty := cmd.Flags().Bool("skip-empty-folders", false, "take the empty folders below the paths for unused ones, and not for disks that are not mounted")
 	expect := cmd.Flags().Uint64("expect-files", 0, "refuse unless the dataset has just `N` files, as the experiment's catalogue says that it should")
 	_ = cmd.RegisterFlagCompletionFunc("from-task", completeTasks)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		sources := slices.DeleteFunc([]bool{len(args) > 1, *from != "", *task != 0}, func(given bool) bool { return !given })
+		sources := slices.DeleteFunc([]bool{len(args) > 1, *from != "", len(tasks) > 0}, func(given bool) bool { return !given })
 		if len(sources) != 1 {
 			return errors.New("give exactly one of: paths in the archive, --from FILE, or --from-task TASK")
 		}
 		if cmd.Flags().Changed("expect-files") && *expect == 0 {
 			return errors.New("--expect-files must be at least 1, since a dataset cannot be empty")
 		}
-		if *glob != "" && *task == 0 {
-			return errors.New("--glob goes with --from-task")
+		for _, name := range []string{"glob", "extend", "allow-overlap"} {
+			if cmd.Flags().Changed(name) && len(tasks) == 0 {
+				return fmt.Errorf("--%s goes with --from-task", name)
+			}
 		}
 		return nil
 	}
 	return onGrid(cmd, func(c *client.Client, args []string) (err error) {
 		var dataset *api.Dataset
-		c = c.Expecting(*expect)
+		c = c.Expecting(*expect).ForGroup(*group)
 		switch {
-		case *task != 0:
-			dataset, err = c.AddOutputs(cmd.Context(), args[0], *task, *glob)
+		case len(tasks) > 0:
+			production := client.Production{Glob: *glob, Extend: *extend, AllowOverlap: *overlap}
+			if production.Tasks, err = taskNumbers("from-task", tasks); err != nil {
+				return usageError{err}
+			}
+			dataset, err = c.AddProduction(cmd.Context(), args[0], production)
 		case *from != "":
 			dataset, err = addFromList(cmd, c, args[0], *from, *skipEmpty)
 		default:
@@ -103,6 +113,9 @@ func announceDataset(cmd *cobra.Command, d *api.Dataset, err error, asJSON bool)
 	if d.GetAliases() > 0 {
 		note(cmd, "It has %s for these files. A task file can ask for those, and they get no job otherwise.", counted(d.GetAliases(), "further name"))
 	}
+	if sharing := describeSharing(d); sharing != "" {
+		note(cmd, "It is %s.", sharing)
+	}
 	_, err = fmt.Fprintln(cmd.OutOrStdout(), client.Versioned(d))
 	return err
 }
@@ -117,8 +130,9 @@ One upload holds at most %s in 100000 files, and counts against your quota.`, un
 	}
 	asJSON := jsonFlag(cmd)
 	private := cmd.Flags().Bool("private", false, "hide it from your groups")
+	group := groupFlag(cmd)
 	return onGrid(cmd, func(c *client.Client, args []string) error {
-		dataset, err := withNotes(cmd, c).UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
+		dataset, err := withNotes(cmd, c).ForGroup(*group).UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
 		return announceDataset(cmd, dataset, err, *asJSON)
 	})
 }
@@ -134,9 +148,9 @@ func newDatasetListCommand() *cobra.Command {
 		if *asJSON {
 			return printEach(cmd, list.GetDatasets())
 		}
-		out := newTable(cmd.OutOrStdout(), "DATASET", "FILES", "SIZE", "ADDED", "OWNER")
+		out := newTable(cmd.OutOrStdout(), "DATASET", "FILES", "SIZE", "ADDED", "OWNER", "GROUP")
 		for _, d := range list.GetDatasets() {
-			out.row(client.Versioned(d), d.GetFiles(), humanBytes(d.GetBytes()), humanTime(d.GetAddedMs()), d.GetOwner())
+			out.row(client.Versioned(d), d.GetFiles(), humanBytes(d.GetBytes()), humanTime(d.GetAddedMs()), d.GetOwner(), d.GetGroup())
 		}
 		return out.flush()
 	})
@@ -170,6 +184,9 @@ func newDatasetShowCommand() *cobra.Command {
 		out.row("Dataset", client.Versioned(d))
 		out.row("Size", counted(d.GetFiles(), "file")+", "+humanBytes(d.GetBytes()))
 		out.row("Added", humanTime(d.GetAddedMs())+" by "+d.GetOwner())
+		if sharing := describeSharing(d); sharing != "" {
+			out.row("Access", sharing)
+		}
 		out.row()
 		out.row("REGION", "WARM", "SHARE")
 		for _, region := range slices.Sorted(maps.Keys(warm)) {

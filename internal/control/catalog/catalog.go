@@ -5,7 +5,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -49,7 +48,8 @@ type Result struct {
 	Err     error        // a refusal
 	Dataset *api.Dataset // once sealed
 	Hash    []byte       // the hash that stands
-	More    bool         // a Forget has left some
+	Shared  []*api.Dataset
+	More    bool // a Forget has left some
 }
 
 // Encode marshals a command for the log.
@@ -93,6 +93,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		markGone(tx, c.GetGone())
 	case c.GetVersion() == version && c.GetWarm() != "":
 		result.Dataset, result.Err = askWarm(tx, now, c.GetWarm())
+	case c.GetVersion() == version && c.GetShare() != nil:
+		result.Shared, result.Err = share(tx, c.GetShare())
 	case c.GetVersion() == version && c.GetForget() != nil:
 		result.More = forget(tx, c.GetForget().GetObjects())
 	default:
@@ -168,13 +170,9 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.
 		return nil, err
 	}
 	if a.GetSeal() != nil {
-		if d.Version, err = NextVersion(tx.Batch, a.GetName(), a.GetOwner(), a.GetSeal().GetAdmin()); err != nil {
-			if !errors.Is(err, record.ErrDenied) {
-				tx.Check(err)
-			}
+		if err := succeed(tx, d, a.GetSeal()); err != nil {
 			return nil, err
 		}
-		d.Version = max(d.GetVersion(), a.GetSeal().GetVersionFloor()+1)
 	}
 	if !known {
 		h.Id = newDatasetID(tx)
@@ -257,17 +255,6 @@ func checkOrder(last string, a *Append) (string, error) {
 		last = name
 	}
 	return last, nil
-}
-
-// NextVersion is the version that a user's next dataset of a name would get. A name belongs to whoever added
-// the newest version that remains.
-func NextVersion(r pebble.Reader, name, user string, admin bool) (uint32, error) {
-	standing, err := newest(r, name, remains)
-	if owner := standing.GetDataset().GetOwner(); standing != nil && owner != user && !admin {
-		return 0, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s: choose another name", name, owner)
-	}
-	last, lastErr := newest(r, name, func(*Header) bool { return true })
-	return last.GetDataset().GetVersion() + 1, cmp.Or(err, lastErr)
 }
 
 // Remove hides a dataset for good. Its files' entries stay, for the tasks that have frozen them.

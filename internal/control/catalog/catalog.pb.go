@@ -37,6 +37,7 @@ type Command struct {
 	//	*Command_Aliases
 	//	*Command_Gone
 	//	*Command_Warm
+	//	*Command_Share
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -158,6 +159,15 @@ func (x *Command) GetWarm() string {
 	return ""
 }
 
+func (x *Command) GetShare() *Share {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Share); ok {
+			return x.Share
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -194,6 +204,10 @@ type Command_Warm struct {
 	Warm string `protobuf:"bytes,20,opt,name=warm,proto3,oneof"` // a user expects to read this dataset soon
 }
 
+type Command_Share struct {
+	Share *Share `protobuf:"bytes,30,opt,name=share,proto3,oneof"`
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
@@ -210,6 +224,121 @@ func (*Command_Gone) isCommand_Kind() {}
 
 func (*Command_Warm) isCommand_Kind() {}
 
+func (*Command_Share) isCommand_Kind() {}
+
+// A Caller is who asks for a change to a name.
+type Caller struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Groups        []string               `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Admin         bool                   `protobuf:"varint,3,opt,name=admin,proto3" json:"admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Caller) Reset() {
+	*x = Caller{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Caller) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Caller) ProtoMessage() {}
+
+func (x *Caller) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
+func (*Caller) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Caller) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Caller) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Caller) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
+type Share struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Caller        *Caller                  `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Request       *api.ShareDatasetRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Share) Reset() {
+	*x = Share{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Share) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Share) ProtoMessage() {}
+
+func (x *Share) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Share.ProtoReflect.Descriptor instead.
+func (*Share) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Share) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *Share) GetRequest() *api.ShareDatasetRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
 // Gone is an admin's word that an origin no longer has some paths of the archive.
 type Gone struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -221,7 +350,7 @@ type Gone struct {
 
 func (x *Gone) Reset() {
 	*x = Gone{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +362,7 @@ func (x *Gone) String() string {
 func (*Gone) ProtoMessage() {}
 
 func (x *Gone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +375,7 @@ func (x *Gone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gone.ProtoReflect.Descriptor instead.
 func (*Gone) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Gone) GetOrigin() string {
@@ -273,7 +402,7 @@ type Forget struct {
 
 func (x *Forget) Reset() {
 	*x = Forget{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +414,7 @@ func (x *Forget) String() string {
 func (*Forget) ProtoMessage() {}
 
 func (x *Forget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +427,7 @@ func (x *Forget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forget.ProtoReflect.Descriptor instead.
 func (*Forget) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Forget) GetObjects() string {
@@ -319,7 +448,7 @@ type Tombstoned struct {
 
 func (x *Tombstoned) Reset() {
 	*x = Tombstoned{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +460,7 @@ func (x *Tombstoned) String() string {
 func (*Tombstoned) ProtoMessage() {}
 
 func (x *Tombstoned) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +473,7 @@ func (x *Tombstoned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstoned.ProtoReflect.Descriptor instead.
 func (*Tombstoned) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Tombstoned) GetObjects() string {
@@ -379,7 +508,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +520,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +533,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Append) GetOwner() string {
@@ -481,13 +610,18 @@ type Seal struct {
 	Keeper        string                 `protobuf:"bytes,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	VersionFloor  uint32                 `protobuf:"varint,8,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`  // the dataset's version is above this
 	FailedJobs    []uint32               `protobuf:"varint,9,rep,packed,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"` // of source_task, which it was made without
+	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                                    // to own it; if empty, that of the version before
+	MemberOf      []string               `protobuf:"bytes,31,rep,name=member_of,json=memberOf,proto3" json:"member_of,omitempty"`              // the groups by which its owner may add to the name
+	LaterSources  []*Source              `protobuf:"bytes,32,rep,name=later_sources,json=laterSources,proto3" json:"later_sources,omitempty"`  // tasks after source_task whose outputs it holds too, in order
+	Extends       uint32                 `protobuf:"varint,33,opt,name=extends,proto3" json:"extends,omitempty"`                               // if set, the version that must be the newest
+	Glob          string                 `protobuf:"bytes,34,opt,name=glob,proto3" json:"glob,omitempty"`                                      // what picked the outputs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +633,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +646,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Seal) GetAdmin() bool {
@@ -578,6 +712,93 @@ func (x *Seal) GetFailedJobs() []uint32 {
 	return nil
 }
 
+func (x *Seal) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *Seal) GetMemberOf() []string {
+	if x != nil {
+		return x.MemberOf
+	}
+	return nil
+}
+
+func (x *Seal) GetLaterSources() []*Source {
+	if x != nil {
+		return x.LaterSources
+	}
+	return nil
+}
+
+func (x *Seal) GetExtends() uint32 {
+	if x != nil {
+		return x.Extends
+	}
+	return 0
+}
+
+func (x *Seal) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+type Source struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	FailedJobs    []uint32               `protobuf:"varint,2,rep,packed,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Source) Reset() {
+	*x = Source{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Source) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Source) ProtoMessage() {}
+
+func (x *Source) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Source.ProtoReflect.Descriptor instead.
+func (*Source) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Source) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Source) GetFailedJobs() []uint32 {
+	if x != nil {
+		return x.FailedJobs
+	}
+	return nil
+}
+
 // Variant is what must never be mixed in one job or one merged result.
 type Variant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -589,7 +810,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +822,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +835,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Variant) GetDataset() string {
@@ -647,7 +868,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +880,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +893,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Header) GetId() uint64 {
@@ -734,7 +955,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +967,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +980,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Place) GetRegistrations() []*Registration {
@@ -785,7 +1006,7 @@ type Registration struct {
 
 func (x *Registration) Reset() {
 	*x = Registration{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1018,7 @@ func (x *Registration) String() string {
 func (*Registration) ProtoMessage() {}
 
 func (x *Registration) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1031,7 @@ func (x *Registration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Registration.ProtoReflect.Descriptor instead.
 func (*Registration) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Registration) GetFile() uint64 {
@@ -882,7 +1103,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1115,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1128,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -950,7 +1171,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1183,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[11]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1196,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -1010,7 +1231,7 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xbf\x03\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xef\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
@@ -1020,8 +1241,16 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppend\x123\n" +
 	"\aaliases\x18\a \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\aaliases\x12+\n" +
 	"\x04gone\x18\b \x01(\v2\x15.tess.catalog.v1.GoneH\x00R\x04gone\x12\x14\n" +
-	"\x04warm\x18\x14 \x01(\tH\x00R\x04warmB\x06\n" +
-	"\x04kind\"4\n" +
+	"\x04warm\x18\x14 \x01(\tH\x00R\x04warm\x12.\n" +
+	"\x05share\x18\x1e \x01(\v2\x16.tess.catalog.v1.ShareH\x00R\x05shareB\x06\n" +
+	"\x04kind\"J\n" +
+	"\x06Caller\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
+	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x14\n" +
+	"\x05admin\x18\x03 \x01(\bR\x05admin\"p\n" +
+	"\x05Share\x12/\n" +
+	"\x06caller\x18\x01 \x01(\v2\x17.tess.catalog.v1.CallerR\x06caller\x126\n" +
+	"\arequest\x18\x02 \x01(\v2\x1c.tess.v1.ShareDatasetRequestR\arequest\"4\n" +
 	"\x04Gone\x12\x16\n" +
 	"\x06origin\x18\x01 \x01(\tR\x06origin\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\"\"\n" +
@@ -1040,7 +1269,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
 	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x1c\n" +
-	"\tuntrusted\x18\t \x01(\bR\tuntrusted\"\xa1\x02\n" +
+	"\tuntrusted\x18\t \x01(\bR\tuntrusted\"\xc0\x03\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -1054,6 +1283,15 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06keeper\x18\a \x01(\tR\x06keeper\x12#\n" +
 	"\rversion_floor\x18\b \x01(\rR\fversionFloor\x12\x1f\n" +
 	"\vfailed_jobs\x18\t \x03(\rR\n" +
+	"failedJobs\x12\x14\n" +
+	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1b\n" +
+	"\tmember_of\x18\x1f \x03(\tR\bmemberOf\x12<\n" +
+	"\rlater_sources\x18  \x03(\v2\x17.tess.catalog.v1.SourceR\flaterSources\x12\x18\n" +
+	"\aextends\x18! \x01(\rR\aextends\x12\x12\n" +
+	"\x04glob\x18\" \x01(\tR\x04glob\"=\n" +
+	"\x06Source\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1f\n" +
+	"\vfailed_jobs\x18\x02 \x03(\rR\n" +
 	"failedJobs\"\x9c\x01\n" +
 	"\aVariant\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12<\n" +
@@ -1113,49 +1351,57 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
-	(*Command)(nil),            // 0: tess.catalog.v1.Command
-	(*Gone)(nil),               // 1: tess.catalog.v1.Gone
-	(*Forget)(nil),             // 2: tess.catalog.v1.Forget
-	(*Tombstoned)(nil),         // 3: tess.catalog.v1.Tombstoned
-	(*Append)(nil),             // 4: tess.catalog.v1.Append
-	(*Seal)(nil),               // 5: tess.catalog.v1.Seal
-	(*Variant)(nil),            // 6: tess.catalog.v1.Variant
-	(*Header)(nil),             // 7: tess.catalog.v1.Header
-	(*Place)(nil),              // 8: tess.catalog.v1.Place
-	(*Registration)(nil),       // 9: tess.catalog.v1.Registration
-	(*Page)(nil),               // 10: tess.catalog.v1.Page
-	(*Counters)(nil),           // 11: tess.catalog.v1.Counters
-	nil,                        // 12: tess.catalog.v1.Variant.LabelsEntry
-	nil,                        // 13: tess.catalog.v1.Registration.StampsEntry
-	nil,                        // 14: tess.catalog.v1.Registration.UncomparedEntry
-	(*api.SetHashRequest)(nil), // 15: tess.v1.SetHashRequest
-	(*api.File)(nil),           // 16: tess.v1.File
-	(*api.Dataset)(nil),        // 17: tess.v1.Dataset
+	(*Command)(nil),                 // 0: tess.catalog.v1.Command
+	(*Caller)(nil),                  // 1: tess.catalog.v1.Caller
+	(*Share)(nil),                   // 2: tess.catalog.v1.Share
+	(*Gone)(nil),                    // 3: tess.catalog.v1.Gone
+	(*Forget)(nil),                  // 4: tess.catalog.v1.Forget
+	(*Tombstoned)(nil),              // 5: tess.catalog.v1.Tombstoned
+	(*Append)(nil),                  // 6: tess.catalog.v1.Append
+	(*Seal)(nil),                    // 7: tess.catalog.v1.Seal
+	(*Source)(nil),                  // 8: tess.catalog.v1.Source
+	(*Variant)(nil),                 // 9: tess.catalog.v1.Variant
+	(*Header)(nil),                  // 10: tess.catalog.v1.Header
+	(*Place)(nil),                   // 11: tess.catalog.v1.Place
+	(*Registration)(nil),            // 12: tess.catalog.v1.Registration
+	(*Page)(nil),                    // 13: tess.catalog.v1.Page
+	(*Counters)(nil),                // 14: tess.catalog.v1.Counters
+	nil,                             // 15: tess.catalog.v1.Variant.LabelsEntry
+	nil,                             // 16: tess.catalog.v1.Registration.StampsEntry
+	nil,                             // 17: tess.catalog.v1.Registration.UncomparedEntry
+	(*api.SetHashRequest)(nil),      // 18: tess.v1.SetHashRequest
+	(*api.ShareDatasetRequest)(nil), // 19: tess.v1.ShareDatasetRequest
+	(*api.File)(nil),                // 20: tess.v1.File
+	(*api.Dataset)(nil),             // 21: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
-	4,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	15, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	4,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
-	2,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
-	4,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
-	4,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
-	1,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
-	16, // 7: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	5,  // 8: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	6,  // 9: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	12, // 10: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	17, // 11: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	5,  // 12: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	9,  // 13: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	13, // 14: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	14, // 15: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
+	18, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	6,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
+	4,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
+	6,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
+	6,  // 5: tess.catalog.v1.Command.aliases:type_name -> tess.catalog.v1.Append
+	3,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
+	2,  // 7: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
+	1,  // 8: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
+	19, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
+	20, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	7,  // 11: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	9,  // 12: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	8,  // 13: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
+	15, // 14: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	21, // 15: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	7,  // 16: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	12, // 17: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	16, // 18: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	17, // 19: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1172,6 +1418,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_Aliases)(nil),
 		(*Command_Gone)(nil),
 		(*Command_Warm)(nil),
+		(*Command_Share)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1179,7 +1426,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -202,11 +202,12 @@ func (h *Header) SearchAll(r pebble.Reader, names map[string]bool, fn func(name 
 	return nil
 }
 
-// CompareNames orders a dataset's files. Paths go in byte order. A task's outputs are numbered, as JOB/NAME,
-// and go by job first.
+// CompareNames orders a dataset's files. Paths go in byte order. A task's outputs are numbered, as JOB/NAME
+// or TASK.JOB/NAME, and go by those numbers first.
 func CompareNames(a, b string, numbered bool) int {
 	if numbered {
-		return cmp.Or(cmp.Compare(strings.IndexByte(a, '/'), strings.IndexByte(b, '/')), cmp.Compare(a, b))
+		x, y := taskDigits(a), taskDigits(b)
+		return cmp.Or(cmp.Compare(len(x), len(y)), cmp.Compare(x, y), cmp.Compare(strings.IndexByte(a, '/'), strings.IndexByte(b, '/')), cmp.Compare(a, b))
 	}
 	return cmp.Compare(a, b)
 }

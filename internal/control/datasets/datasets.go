@@ -49,22 +49,20 @@ func (svc *Service) AddDataset(ctx context.Context, req *api.AddDatasetRequest) 
 }
 
 func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	if req.GetFromTask() != 0 {
+		req.FromTasks = append(req.FromTasks, req.GetFromTask())
+	}
 	if err := cmp.Or(checkAdd(req), svc.Front.CheckDisk()); err != nil {
 		return nil, err
 	}
 	// The log checks this too, but only once the files are registered and an upload is kept.
 	caller := auth.Caller(ctx)
-	floor, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (uint32, error) {
-		if _, err := catalog.NextVersion(r, req.GetName(), caller.GetName(), frontend.IsAdmin(caller)); err != nil {
-			return 0, err
-		}
-		return catalog.VersionFloor(r)
-	})
+	seal, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*catalog.Seal, error) { return svc.beginSeal(ctx, r, req) })
 	if err != nil {
 		return nil, err
 	}
 	req.Key = cmp.Or(req.GetKey(), rand.Text())
-	l := &Listing{Seal: &catalog.Seal{Admin: frontend.IsAdmin(caller), VersionFloor: floor}}
+	l := &Listing{Seal: seal}
 	switch {
 	case len(req.GetPaths()) > 0:
 		ls := svc.newLister(req.GetSkipEmptyFolders())
@@ -72,7 +70,7 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 		if l.Files, l.aliases, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
 			err = svc.prove(ctx, l)
 		}
-	case req.GetFromTask() != 0:
+	case len(req.GetFromTasks()) > 0:
 		var release func()
 		if release, err = svc.Outputs(ctx, req, l); err == nil {
 			defer release()
@@ -99,7 +97,7 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 
 func checkAdd(req *api.AddDatasetRequest) error {
 	chunked, sources := req.GetMore() || req.GetOffset() > 0, 0
-	for _, given := range []bool{len(req.GetPaths()) > 0, len(req.GetFiles()) > 0 || chunked, req.GetFromTask() != 0, req.GetUpload() != nil} {
+	for _, given := range []bool{len(req.GetPaths()) > 0, len(req.GetFiles()) > 0 || chunked, len(req.GetFromTasks()) > 0, req.GetUpload() != nil} {
 		if given {
 			sources++
 		}
@@ -107,8 +105,10 @@ func checkAdd(req *api.AddDatasetRequest) error {
 	switch {
 	case sources > 1:
 		return invalid("a dataset comes from only one of paths, a list of files, a task and an upload")
-	case len(req.GetAliases()) > 0 && (len(req.GetPaths()) > 0 || req.GetFromTask() != 0):
+	case len(req.GetAliases()) > 0 && (len(req.GetPaths()) > 0 || len(req.GetFromTasks()) > 0):
 		return invalid("aliases can be given only with a list of files or an upload")
+	case req.GetExtends() != 0 && len(req.GetFromTasks()) == 0:
+		return invalid("a dataset can be extended only with the outputs of tasks")
 	case len(req.GetKey()) > frontend.MaxKey || chunked && req.GetKey() == "":
 		return invalid("a list sent in parts needs a key, and a key may have at most %d bytes", frontend.MaxKey)
 	}
@@ -200,24 +200,39 @@ func distinct(files []*api.File) ([]*api.File, error) {
 	return out, nil
 }
 
+// checkRef bounds the NAME or NAME@VERSION that a command carries.
+func checkRef(ref string) error {
+	name, version, _ := strings.Cut(ref, "@")
+	if len(version) > len("4294967295") {
+		return invalid("the version is too long")
+	}
+	return split.CheckDatasetName(name)
+}
+
 // RemoveDataset implements api.DatasetsHandler.
 func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetRequest) (*api.Dataset, error) {
-	name, _, _ := strings.Cut(req.GetName(), "@")
-	if err := split.CheckDatasetName(name); err != nil {
+	if err := checkRef(req.GetName()); err != nil {
 		return nil, err
 	}
-	if len(req.GetKey()) > frontend.MaxKey || len(req.GetName()) > len(name)+len("@4294967295") {
-		return nil, invalid("the key or the version is too long")
+	if len(req.GetKey()) > frontend.MaxKey {
+		return nil, invalid("the key is too long")
 	}
-	caller := auth.Caller(ctx)
+	caller := callerOf(ctx)
+	h, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*catalog.Header, error) {
+		return catalog.FindToRemove(r, req.GetName(), req.GetKey())
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The queue knows nothing of groups, so a colleague has an admin's word for this one version.
 	result, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_RemoveDataset{RemoveDataset: &queue.RemoveDataset{
-		Name: req.GetName(), Key: req.GetKey(), User: caller.GetName(), Admin: frontend.IsAdmin(caller),
+		Name: h.Ref(), Key: req.GetKey(), User: caller.GetUser(), Admin: caller.Owns(h.GetDataset()),
 	}}})
 	return result.Dataset, err
 }
 
 func MaySee(ctx context.Context, h *catalog.Header) bool {
-	return !h.GetSeal().GetRestricted() || frontend.MayRead(auth.Caller(ctx), h.GetDataset().GetOwner(), h.GetSeal().GetGroups())
+	return !h.GetSeal().GetRestricted() || frontend.MayRead(auth.Caller(ctx), h.GetDataset().GetOwner(), h.Readers())
 }
 
 // Find reads a dataset that the caller may use.

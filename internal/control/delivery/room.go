@@ -90,7 +90,7 @@ func (svc *Service) expireTask(ctx context.Context, task uint64) error {
 	}
 	defer unlock()
 	needed, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (needed bool, err error) {
-		err = catalog.List(r, func(h *catalog.Header) { needed = needed || h.GetSeal().GetSourceTask() == task })
+		err = catalog.List(r, func(h *catalog.Header) { needed = needed || h.GetSeal().MadeOf(task) })
 		return needed, err
 	})
 	if err == nil {

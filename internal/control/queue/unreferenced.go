@@ -29,7 +29,12 @@ func Unnamed(r pebble.Reader) (objects []string, err error) {
 		return nil, err
 	}
 	sources, read := map[uint64]bool{}, map[string]bool{}
-	if err := catalog.List(r, func(h *catalog.Header) { sources[h.GetSeal().GetSourceTask()] = true }); err != nil {
+	err = catalog.List(r, func(h *catalog.Header) {
+		for _, source := range h.GetSeal().Sources() {
+			sources[source.GetTask()] = true
+		}
+	})
+	if err != nil {
 		return nil, err
 	}
 	err = record.Each(r, infoKey(0), infoKey(math.MaxUint64), func(_ record.Key, info *Info) (bool, error) {

@@ -49,15 +49,15 @@ func readLineage(r pebble.Reader, tasks ...uint64) (*api.Lineage, error) {
 // datasetLineage is readLineage for the tasks whose outputs some datasets hold. It is nil if there are none.
 func datasetLineage(r pebble.Reader, datasets ...*catalog.Header) (*api.Lineage, error) {
 	l := newLineageReader(r)
-	var tasks []uint64
+	var sources []*catalog.Source
 	for _, h := range datasets {
-		task := h.GetSeal().GetSourceTask()
-		if task == 0 {
-			continue
-		}
-		tasks = append(tasks, task)
-		chain, err := queue.ReadChain(r, task)
-		for _, job := range h.GetSeal().GetFailedJobs() { // a retry may have made them good since, but not for the dataset
+		sources = append(sources, h.GetSeal().Sources()...)
+	}
+	var tasks []uint64
+	for _, source := range sources {
+		tasks = append(tasks, source.GetTask())
+		chain, err := queue.ReadChain(r, source.GetTask())
+		for _, job := range source.GetFailedJobs() { // a retry may have made them good since, but not for the dataset
 			if err == nil {
 				err = l.leaveOutJob(chain, job)
 			}

@@ -161,59 +161,6 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 	return err
 }
 
-// holdOutputs makes a listing of a task's outputs, which are not removed until release is called.
-func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest, l *datasets.Listing) (release func(), err error) {
-	unlock, err := svc.outputs.lock(ctx, req.GetFromTask())
-	if err != nil {
-		return nil, err
-	}
-	leave, err := svc.front.EnterLarge(ctx)
-	if err != nil {
-		unlock()
-		return nil, err
-	}
-	release = func() { leave(); unlock() }
-	if err := svc.listOutputs(ctx, req, l); err != nil {
-		release()
-		return nil, err
-	}
-	return release, nil
-}
-
-// listOutputs makes a listing of a task's outputs.
-func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *datasets.Listing) error {
-	task := req.GetFromTask()
-	if err := glob.Check(req.GetGlob()); err != nil {
-		return invalid("--glob %q: %v", req.GetGlob(), err)
-	}
-	all, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*results, error) {
-		if s, err := readOriginal(ctx, r, task); err != nil {
-			return nil, err
-		} else if s.GetState() != queue.Done {
-			return nil, record.Refuse(record.ErrTooEarly, "task %d is incomplete: %d of %d jobs have committed; see `tess why %[1]d`", task, s.GetCommitted(), s.GetTotal())
-		}
-		chain, err := queue.ReadChain(r, task)
-		if err != nil {
-			return nil, err
-		}
-		if !req.GetPrivate() {
-			l.Seal.Groups = chain[0].Progress.GetReaders()
-		}
-		return readResults(chain)
-	})
-	if err != nil {
-		return err
-	}
-	l.Seal.Restricted, l.Seal.SourceTask, l.Seal.Variants, l.Seal.FailedJobs = true, task, all.variants.List, all.failed
-	err = svc.fetchMatches(ctx, all, req.GetGlob())
-	for _, o := range all.outputs {
-		for _, f := range o.files {
-			l.Files, l.Names, l.Variants = append(l.Files, f), append(l.Names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.Variants, o.variant)
-		}
-	}
-	return err
-}
-
 // Merge implements api.TasksHandler.
 func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitResponse, error) {
 	laidOver, intent := req.LaidOver, req.GetIntent()

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -25,7 +23,7 @@ func checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (w
 	}
 	var datasets []*catalog.Header
 	err = catalog.List(r, func(h *catalog.Header) {
-		if h.GetSeal().GetSourceTask() == task.ID {
+		if h.GetSeal().MadeOf(task.ID) {
 			datasets = append(datasets, h)
 		}
 	})
@@ -34,7 +32,7 @@ func checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (w
 	}
 	jobs := slices.Sorted(slices.Values(req.GetJobs()))
 	for _, h := range datasets {
-		lost, err := filesOfJobs(r, h, jobs)
+		lost, err := filesOfJobs(r, h, task.ID, jobs)
 		if err != nil {
 			return nil, err
 		}
@@ -51,15 +49,14 @@ func checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (w
 	return warnings, nil
 }
 
-// filesOfJobs counts the files of a dataset that come from some jobs, given in order, or from any if there are none.
-func filesOfJobs(r pebble.Reader, h *catalog.Header, jobs []uint32) (files uint64, err error) {
-	if len(jobs) == 0 {
+// filesOfJobs counts the files of a dataset that come from some jobs of a task, given in order, or from any if there are none.
+func filesOfJobs(r pebble.Reader, h *catalog.Header, task uint64, jobs []uint32) (files uint64, err error) {
+	if len(jobs) == 0 && len(h.GetSeal().GetLaterSources()) == 0 {
 		return h.GetDataset().GetFiles(), nil
 	}
 	err = h.Members(r, 0, func(m catalog.Member) (bool, error) {
-		number, _, _ := strings.Cut(m.Name, "/")
-		job, err := strconv.ParseUint(number, 10, 32)
-		if _, found := slices.BinarySearch(jobs, uint32(job)); found {
+		of, job, err := h.GetSeal().JobOf(m.Name)
+		if _, found := slices.BinarySearch(jobs, job); of == task && (found || len(jobs) == 0) {
 			files++
 		}
 		return true, err
@@ -133,28 +130,28 @@ func (t *draft) checkInputs(plan *queue.Plan) error {
 
 // datasetWarnings says what a dataset that is made of outputs has lost, or never had.
 func datasetWarnings(ctx context.Context, r pebble.Reader, h *catalog.Header) ([]string, error) {
-	source := h.GetSeal().GetSourceTask()
-	if source == 0 {
-		return nil, nil
-	}
-	chain, err := queue.ReadChain(r, source)
-	if errors.Is(err, record.ErrNotFound) {
-		return []string{fmt.Sprintf("its files were outputs of task %d, which has been removed", source)}, nil
-	} else if err != nil {
-		return nil, err
+	var losses []string
+	for _, source := range h.GetSeal().Sources() {
+		chain, err := queue.ReadChain(r, source.GetTask())
+		if errors.Is(err, record.ErrNotFound) {
+			return []string{fmt.Sprintf("its files were outputs of task %d, which has been removed", source.GetTask())}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		var lost uint64
+		removed, err := removedJobs(chain)
+		if len(removed) > 0 && err == nil {
+			lost, err = filesOfJobs(r, h, source.GetTask(), removed)
+		}
+		if err != nil {
+			return nil, err
+		} else if lost > 0 {
+			losses = append(losses, fmt.Sprintf("%d of its files were outputs of task %d that have been removed, so no task can run over it", lost, source.GetTask()))
+		}
 	}
 	lineage, err := datasetLineage(r, h)
-	if err != nil {
+	if lineage == nil {
 		return nil, err
 	}
-	warnings := leftOutWarnings(ctx, r, lineage)
-	removed, err := removedJobs(chain)
-	if len(removed) == 0 || err != nil {
-		return warnings, err
-	}
-	lost, err := filesOfJobs(r, h, removed)
-	if lost > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d of its files were outputs of task %d that have been removed, so no task can run over it", lost, source))
-	}
-	return warnings, err
+	return append(leftOutWarnings(ctx, r, lineage), losses...), nil
 }

@@ -249,8 +249,10 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	var sources []uint64
 	for _, h := range sets {
 		info.Spec.Datasets = append(info.Spec.Datasets, h.Ref())
-		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(sources, source) {
-			sources = append(sources, source)
+		for _, source := range h.GetSeal().Sources() {
+			if !slices.Contains(sources, source.GetTask()) {
+				sources = append(sources, source.GetTask())
+			}
 		}
 		if object := h.GetSeal().GetUpload(); object != "" {
 			info.ReadUploads = append(info.ReadUploads, object)

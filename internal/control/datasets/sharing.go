@@ -1,0 +1,90 @@
+package datasets
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+const longestGroup = 400
+
+func callerOf(ctx context.Context) *catalog.Caller {
+	claims := auth.Caller(ctx)
+	return &catalog.Caller{User: claims.GetName(), Groups: claims.GetGroups(), Admin: frontend.IsAdmin(claims)}
+}
+
+// checkMember keeps a misspelt group from taking a name away from the colleagues who have it.
+func checkMember(caller *catalog.Caller, group string) error {
+	if group == "" {
+		return nil
+	}
+	if !caller.GetAdmin() && !slices.Contains(caller.GetGroups(), group) {
+		return record.Refuse(record.ErrDenied, "a dataset can be given only to one of your groups, which are %q", caller.GetGroups())
+	}
+	return checkGroups(group)
+}
+
+func checkGroups(groups ...string) error {
+	if len(groups) > catalog.MostShares {
+		return invalid("a dataset may be shared with at most %d groups", catalog.MostShares)
+	}
+	for _, group := range groups {
+		if group == "" || len(group) > longestGroup || strings.ContainsFunc(group, unicode.IsControl) {
+			return invalid("%.100q cannot name a group", group)
+		}
+	}
+	return nil
+}
+
+// beginSeal checks that the caller may add a version of a name, and says by what right.
+func (svc *Service) beginSeal(ctx context.Context, r pebble.Reader, req *api.AddDatasetRequest) (*catalog.Seal, error) {
+	caller := callerOf(ctx)
+	if err := checkMember(caller, req.GetGroup()); err != nil {
+		return nil, err
+	}
+	standing, err := catalog.Standing(r, req.GetName(), caller)
+	if err != nil {
+		return nil, err
+	}
+	if req.GetPrivate() && (req.GetGroup() != "" || standing.GetGroup() != "" || len(standing.GetSharedWith()) > 0) {
+		return nil, record.Refuse(record.ErrDenied, "a group reads every new version of %s, so this one cannot be private: choose another name", req.GetName())
+	}
+	seal := &catalog.Seal{Admin: caller.GetAdmin()}
+	if svc.Front.Known(queue.Nights) {
+		seal.Group, seal.Extends, seal.Glob = req.GetGroup(), req.GetExtends(), req.GetGlob()
+		if slices.Contains(caller.GetGroups(), standing.GetGroup()) {
+			seal.MemberOf = []string{standing.GetGroup()}
+		}
+	} else if req.GetGroup() != "" || req.GetExtends() != 0 || len(req.GetFromTasks()) > 1 || standing.GetGroup() != "" {
+		return nil, frontend.ErrUpgrading
+	}
+	seal.VersionFloor, err = catalog.VersionFloor(r)
+	return seal, err
+}
+
+// ShareDataset implements api.DatasetsHandler.
+func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetRequest) (*api.ListDatasetsResponse, error) {
+	caller := callerOf(ctx)
+	if err := checkRef(req.GetName()); err != nil {
+		return nil, err
+	} else if err := checkMember(caller, req.GetGroup()); err != nil {
+		return nil, err
+	} else if err := checkGroups(slices.Concat(req.GetWith(), req.GetWithout())...); err != nil {
+		return nil, err
+	} else if !svc.Front.Known(queue.Nights) {
+		return nil, frontend.ErrUpgrading
+	}
+	known := &api.ShareDatasetRequest{Name: req.GetName(), With: req.GetWith(), Without: req.GetWithout(), Group: req.GetGroup()}
+	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Share{Share: &catalog.Share{Caller: caller, Request: known}}})
+	return &api.ListDatasetsResponse{Datasets: result.Shared}, err
+}
