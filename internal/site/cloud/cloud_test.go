@@ -114,3 +114,19 @@ func TestAnAzureEventThatHasStartedIsNotice(t *testing.T) {
 		fmt.Fprint(w, `{"Events": [{"EventType": "Preempt", "Resources": ["pool_1"], "NotBefore": ""}]}`)
 	})
 }
+
+func TestAHungPollOfAzureDoesNotOutlastTheNotice(t *testing.T) {
+	t.Parallel()
+	watch(t, "azure", leastNotice, func(w http.ResponseWriter, r *http.Request, n int64) {
+		switch n {
+		case 0:
+			fmt.Fprint(w, "pool_1")
+		case 1:
+			fmt.Fprint(w, `{"Events": []}`)
+		case 2:
+			<-r.Context().Done()
+		default:
+			fmt.Fprint(w, `{"Events": [{"EventType": "Preempt", "Resources": ["pool_1"], "NotBefore": ""}]}`)
+		}
+	})
+}

@@ -66,7 +66,10 @@ func (v *gcp) look(ctx context.Context, w *Watcher) (time.Duration, bool, error)
 }
 
 // azure polls Scheduled Events, which also lists those of neighbouring machines.
-type azure struct{ name string }
+type azure struct {
+	name string
+	on   bool // the service has answered
+}
 
 // azureHorizon is how near an event must be to count as notice. Some are announced days ahead, and may yet be
 // cancelled or overtaken by a preemption; a pilot on notice takes no work, and stops watching.
@@ -80,11 +83,15 @@ func (v *azure) look(ctx context.Context, w *Watcher) (time.Duration, bool, erro
 		}
 		v.name = strings.TrimSpace(string(a.body))
 	}
-	// The first call turns the service on, which may take two minutes.
-	a, err := w.ask(ctx, 2*time.Minute+quick, http.MethodGet, "/metadata/scheduledevents?api-version=2020-07-01", "Metadata", "true")
+	timeout := quick
+	if !v.on { // the first call turns the service on
+		timeout += 2 * time.Minute
+	}
+	a, err := w.ask(ctx, timeout, http.MethodGet, "/metadata/scheduledevents?api-version=2020-07-01", "Metadata", "true")
 	if err != nil {
 		return 0, false, err
 	}
+	v.on = true
 	var scheduled struct {
 		Events []struct {
 			EventType, NotBefore string
