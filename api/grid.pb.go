@@ -1004,6 +1004,7 @@ type ExchangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdToken       string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
 	EarlierToken  string                 `protobuf:"bytes,2,opt,name=earlier_token,json=earlierToken,proto3" json:"earlier_token,omitempty"` // the caller's last token of this grid, even if it has expired; it shows that a name in use is theirs
+	AccessToken   string                 `protobuf:"bytes,3,opt,name=access_token,json=accessToken,proto3" json:"access_token,omitempty"`    // the provider's, with which to ask it for claims that the ID token lacks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1049,13 @@ func (x *ExchangeRequest) GetIdToken() string {
 func (x *ExchangeRequest) GetEarlierToken() string {
 	if x != nil {
 		return x.EarlierToken
+	}
+	return ""
+}
+
+func (x *ExchangeRequest) GetAccessToken() string {
+	if x != nil {
+		return x.AccessToken
 	}
 	return ""
 }
@@ -2843,10 +2851,11 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
 	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12#\n" +
 	"\rclient_secret\x18\a \x01(\tR\fclientSecret\"\x14\n" +
-	"\x12GetProviderRequest\"Q\n" +
+	"\x12GetProviderRequest\"t\n" +
 	"\x0fExchangeRequest\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12#\n" +
-	"\rearlier_token\x18\x02 \x01(\tR\fearlierToken\"T\n" +
+	"\rearlier_token\x18\x02 \x01(\tR\fearlierToken\x12!\n" +
+	"\faccess_token\x18\x03 \x01(\tR\vaccessToken\"T\n" +
 	"\n" +
 	"Invitation\x12 \n" +
 	"\vmatchmakers\x18\x01 \x03(\tR\vmatchmakers\x12\x0e\n" +

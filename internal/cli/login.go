@@ -39,11 +39,12 @@ func newLoginCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		idToken, err := deviceFlow(ctx, provider, cmd.ErrOrStderr())
+		tokens, err := deviceFlow(ctx, provider, cmd.ErrOrStderr())
 		if err != nil {
 			return fmt.Errorf("log in at %s: %w", provider.Issuer, err)
 		}
-		issued, err := login.Exchange(ctx, &api.ExchangeRequest{IdToken: idToken, EarlierToken: cfg.Token})
+		tokens.EarlierToken = cfg.Token
+		issued, err := login.Exchange(ctx, tokens)
 		if err != nil {
 			return err
 		}
@@ -60,11 +61,11 @@ func newLoginCommand() *cobra.Command {
 	})
 }
 
-// deviceFlow has the person approve this terminal in a browser, and returns the provider's ID token.
-func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (string, error) {
+// deviceFlow has the person approve this terminal in a browser, and returns the provider's tokens.
+func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (*api.ExchangeRequest, error) {
 	provider, err := oidc.NewProvider(ctx, p.Issuer)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	config := oauth2.Config{ClientID: p.ClientId, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
 	if p.GroupsClaim == api.WLCGGroups && !slices.Contains(p.Scopes, api.WLCGGroups) {
@@ -77,15 +78,15 @@ func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (string,
 	}
 	device, err := config.DeviceAuth(ctx, secret...)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	fmt.Fprintf(prompt, "Open %s and confirm the code %s\n", cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
 	token, err := config.DeviceAccessToken(ctx, device)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	if idToken, ok := token.Extra("id_token").(string); ok {
-		return idToken, nil
+		return &api.ExchangeRequest{IdToken: idToken, AccessToken: token.AccessToken}, nil
 	}
-	return "", errors.New("it gave no ID token")
+	return nil, errors.New("it gave no ID token")
 }

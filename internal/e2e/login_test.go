@@ -43,11 +43,17 @@ func startProvider(t *testing.T, claims *atomic.Pointer[map[string]any]) string 
 	}
 	url := server.URL
 	answer("GET /.well-known/openid-configuration", func() any {
-		return map[string]any{"issuer": url, "jwks_uri": url + "/keys", "token_endpoint": url + "/token", "device_authorization_endpoint": url + "/device"}
+		return map[string]any{"issuer": url, "jwks_uri": url + "/keys", "token_endpoint": url + "/token", "device_authorization_endpoint": url + "/device", "userinfo_endpoint": url + "/userinfo"}
 	})
 	answer("GET /keys", func() any { return jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public()}}} })
 	answer("POST /device", func() any {
 		return map[string]any{"device_code": "d", "user_code": "WDJB-MJHT", "verification_uri": url + "/confirm", "expires_in": 60, "interval": 1}
+	})
+	answer("GET /userinfo", func() any {
+		if info := (*claims.Load())["at UserInfo"]; info != nil {
+			return info
+		}
+		return claims.Load()
 	})
 	answer("POST /token", func() any {
 		payload := map[string]any{"iss": url, "aud": "tess", "exp": time.Now().Add(time.Hour).Unix()}
@@ -80,6 +86,7 @@ func TestLogin(t *testing.T) {
 		"admin is a robot":     {"sub": "admin", "groups": member},
 		"audience":             {"sub": "alice", "groups": member, "aud": "another-service"},
 		"expired":              {"sub": "alice", "groups": member, "exp": 1},
+		"another account":      {"sub": "eve", "at UserInfo": map[string]any{"sub": "alice", "groups": member}},
 	} {
 		claims.Store(&c)
 		if _, stderr, code := g.Try("login", "--config", "mine.yaml"); code != 1 || !strings.Contains(stderr, want) {
@@ -87,7 +94,7 @@ func TestLogin(t *testing.T) {
 		}
 	}
 
-	claims.Store(&map[string]any{"sub": "alice", "groups": member})
+	claims.Store(&map[string]any{"sub": "alice", "at UserInfo": map[string]any{"sub": "alice", "groups": member}})
 	if _, stderr, code := g.Try("login", "--config", "mine.yaml"); code != 0 || !strings.Contains(stderr, "WDJB-MJHT") {
 		t.Fatalf("exit code %d, %q", code, stderr)
 	}

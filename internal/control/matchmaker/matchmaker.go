@@ -88,7 +88,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	toOrigins.DisableKeepAlives = true // as for a listing
 	storeProbe, originProbe := probe{api.Role_ROLE_STORE, n.Directory, toStores}, probe{api.Role_ROLE_ORIGIN, n.Directory, toOrigins}
 	quorum{n, log, m.registry, storeProbe, originProbe}.mount(forward, members)
-	path, h := members.Login()
+	path, h := members.Login(n.Dialer)
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	auditor := newAuditor(n, log, stores)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -14,9 +15,11 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (
@@ -50,6 +53,7 @@ func checkProvider(p *api.Provider) error {
 // login answers the Login service.
 type login struct {
 	*Service
+	client *http.Client
 
 	mu       sync.Mutex
 	issuer   string
@@ -57,8 +61,9 @@ type login struct {
 }
 
 // Login returns the handler of the Login service, which needs no guard.
-func (s *Service) Login() (string, http.Handler) {
-	return api.NewLoginHandler(&login{Service: s}, connect.WithReadMaxBytes(maxLoginRequest))
+func (s *Service) Login(dialer *dial.Dialer) (string, http.Handler) {
+	client := &http.Client{Timeout: providerTimeout, Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	return api.NewLoginHandler(&login{Service: s, client: client}, connect.WithReadMaxBytes(maxLoginRequest))
 }
 
 // GetProvider implements api.LoginHandler.
@@ -86,6 +91,11 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	if req.GetAccessToken() != "" && provider.UserInfoEndpoint() != "" && lacksClaims(config, claims) {
+		if claims, err = l.withUserInfo(ctx, provider, req.GetAccessToken(), claims); err != nil {
+			return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("ask the login provider for your name and groups: %w", err))
+		}
 	}
 	given, _ := claims[config.UserClaim].(string)
 	name, err := l.linkedName(ctx, &api.Person{Name: userName(given), Issuer: config.Issuer, Subject: token.Subject})
@@ -131,11 +141,35 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	return issued, nil
 }
 
+// lacksClaims reports whether an ID token leaves out any that a login reads. A provider may keep those for its UserInfo.
+func lacksClaims(config *api.Provider, claims map[string]any) bool {
+	return claims[config.UserClaim] == nil || groupPaths(claims, config.GroupsClaim) == nil || config.UserClaim == "email" && claims["email_verified"] == nil
+}
+
+// withUserInfo adds the provider's other claims to those of an ID token.
+func (l *login) withUserInfo(ctx context.Context, provider *oidc.Provider, accessToken string, signed map[string]any) (claims map[string]any, err error) {
+	info, err := provider.UserInfo(oidc.ClientContext(ctx, l.client), oauth2.StaticTokenSource(&oauth2.Token{AccessToken: accessToken}))
+	if err != nil {
+		return nil, err
+	}
+	if info.Subject == "" || info.Subject != signed["sub"] {
+		return nil, errors.New("it answered for another account")
+	}
+	if err := info.Claims(&claims); err != nil {
+		return nil, err
+	}
+	if signed["email"] != nil && signed["email"] != info.Email {
+		delete(claims, "email_verified") // which is said of another address
+	}
+	maps.Copy(claims, signed)
+	return claims, nil
+}
+
 func (l *login) discover(ctx context.Context, issuer string) (*oidc.Provider, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.issuer != issuer {
-		provider, err := oidc.NewProvider(oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout}), issuer)
+		provider, err := oidc.NewProvider(oidc.ClientContext(ctx, l.client), issuer)
 		if err != nil {
 			return nil, err
 		}
