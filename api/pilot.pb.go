@@ -1003,6 +1003,9 @@ type Usage struct {
 	StartedMs       int64                  `protobuf:"varint,47,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`            // of a handout, by its machine's clock
 	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`         // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
 	Entries         uint64                 `protobuf:"varint,150,opt,name=entries,proto3" json:"entries,omitempty"`                                // with Program.entries: those in its finished steps, earlier attempts' saves and a merge's parts included
+	Reused          []*Reused              `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`                                   // of a job that has succeeded: what it took from others
+	KeptSteps       bool                   `protobuf:"varint,311,opt,name=kept_steps,json=keptSteps,proto3" json:"kept_steps,omitempty"`           // its object also holds what each step made, for later jobs to reuse
+	FailedRun       *StepRange             `protobuf:"bytes,312,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`            // the steps of the run of the program that ended it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1161,6 +1164,27 @@ func (x *Usage) GetEntries() uint64 {
 		return x.Entries
 	}
 	return 0
+}
+
+func (x *Usage) GetReused() []*Reused {
+	if x != nil {
+		return x.Reused
+	}
+	return nil
+}
+
+func (x *Usage) GetKeptSteps() bool {
+	if x != nil {
+		return x.KeptSteps
+	}
+	return false
+}
+
+func (x *Usage) GetFailedRun() *StepRange {
+	if x != nil {
+		return x.FailedRun
+	}
+	return nil
 }
 
 type Report struct {
@@ -1877,6 +1901,7 @@ type Binding struct {
 	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`   // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
 	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                        // set if it is bound beside another attempt of the same steps
 	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
+	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                     // set for every attempt of a task with --reuse
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2072,6 +2097,271 @@ func (x *Binding) GetGiveWay() float64 {
 	return 0
 }
 
+func (x *Binding) GetReuse() *Reuse {
+	if x != nil {
+		return x.Reuse
+	}
+	return nil
+}
+
+type Reuse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeepSteps     bool                   `protobuf:"varint,1,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"` // as in Usage.kept_steps
+	Offers        []*Offer               `protobuf:"bytes,2,rep,name=offers,proto3" json:"offers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reuse) Reset() {
+	*x = Reuse{}
+	mi := &file_api_pilot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reuse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reuse) ProtoMessage() {}
+
+func (x *Reuse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reuse.ProtoReflect.Descriptor instead.
+func (*Reuse) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Reuse) GetKeepSteps() bool {
+	if x != nil {
+		return x.KeepSteps
+	}
+	return false
+}
+
+func (x *Reuse) GetOffers() []*Offer {
+	if x != nil {
+		return x.Offers
+	}
+	return nil
+}
+
+// Offer is work that an attempt need not do again. If it cannot be read, it is done.
+type Offer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Work          *Reused                `protobuf:"bytes,1,opt,name=work,proto3" json:"work,omitempty"`
+	Stored        *Stored                `protobuf:"bytes,2,opt,name=stored,proto3" json:"stored,omitempty"`
+	Capability    string                 `protobuf:"bytes,3,opt,name=capability,proto3" json:"capability,omitempty"`                    // a store token that reads it
+	ResumedLog    bool                   `protobuf:"varint,4,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"` // as in its Usage
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Offer) Reset() {
+	*x = Offer{}
+	mi := &file_api_pilot_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Offer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Offer) ProtoMessage() {}
+
+func (x *Offer) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Offer.ProtoReflect.Descriptor instead.
+func (*Offer) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Offer) GetWork() *Reused {
+	if x != nil {
+		return x.Work
+	}
+	return nil
+}
+
+func (x *Offer) GetStored() *Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Offer) GetCapability() string {
+	if x != nil {
+		return x.Capability
+	}
+	return ""
+}
+
+func (x *Offer) GetResumedLog() bool {
+	if x != nil {
+		return x.ResumedLog
+	}
+	return false
+}
+
+// Reused says which of a job's steps are the same as some of a committed job's.
+type Reused struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Steps         []*SameSteps           `protobuf:"bytes,3,rep,name=steps,proto3" json:"steps,omitempty"`                                         // in order
+	Whole         bool                   `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`                                        // the jobs are the same altogether, in their merge too
+	StepsPerInput uint32                 `protobuf:"varint,5,opt,name=steps_per_input,json=stepsPerInput,proto3" json:"steps_per_input,omitempty"` // only in a Usage; 0 if every step reads all inputs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reused) Reset() {
+	*x = Reused{}
+	mi := &file_api_pilot_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reused) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reused) ProtoMessage() {}
+
+func (x *Reused) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reused.ProtoReflect.Descriptor instead.
+func (*Reused) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *Reused) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Reused) GetJob() uint32 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *Reused) GetSteps() []*SameSteps {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Reused) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *Reused) GetStepsPerInput() uint32 {
+	if x != nil {
+		return x.StepsPerInput
+	}
+	return 0
+}
+
+type SameSteps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"` // the committed job's number for `first`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SameSteps) Reset() {
+	*x = SameSteps{}
+	mi := &file_api_pilot_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SameSteps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SameSteps) ProtoMessage() {}
+
+func (x *SameSteps) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SameSteps.ProtoReflect.Descriptor instead.
+func (*SameSteps) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *SameSteps) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *SameSteps) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *SameSteps) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
 // Race tells an attempt to load its job's save and to make none, so that it cannot displace those of the attempt that it races.
 type Race struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2082,7 +2372,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2094,7 +2384,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2107,7 +2397,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -2128,7 +2418,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2430,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2443,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -2180,7 +2470,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2482,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2495,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -2235,7 +2525,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2537,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2550,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -2308,7 +2598,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2610,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2623,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2403,7 +2693,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2415,7 +2705,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2428,7 +2718,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2463,7 +2753,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2765,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2778,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2515,7 +2805,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2527,7 +2817,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2540,7 +2830,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2565,7 +2855,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2577,7 +2867,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2590,7 +2880,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{28}
 }
 
 type PullRequest struct {
@@ -2604,7 +2894,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2906,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2919,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2663,7 +2953,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2965,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2978,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{26}
+	return file_api_pilot_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2715,7 +3005,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2727,7 +3017,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2740,7 +3030,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{27}
+	return file_api_pilot_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2770,7 +3060,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2782,7 +3072,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2795,7 +3085,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{28}
+	return file_api_pilot_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2831,7 +3121,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +3133,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3146,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{29}
+	return file_api_pilot_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2957,7 +3247,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xab\x04\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xa9\x05\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2983,7 +3273,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"started_ms\x18/ \x01(\x03R\tstartedMs\x12\x1f\n" +
 	"\vresumed_log\x18< \x01(\bR\n" +
 	"resumedLog\x12\x19\n" +
-	"\aentries\x18\x96\x01 \x01(\x04R\aentriesJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
+	"\aentries\x18\x96\x01 \x01(\x04R\aentries\x12(\n" +
+	"\x06reused\x18\xb6\x02 \x03(\v2\x0f.tess.v1.ReusedR\x06reused\x12\x1e\n" +
+	"\n" +
+	"kept_steps\x18\xb7\x02 \x01(\bR\tkeptSteps\x122\n" +
+	"\n" +
+	"failed_run\x18\xb8\x02 \x01(\v2\x12.tess.v1.StepRangeR\tfailedRunJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -3051,7 +3346,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
 	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
-	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xa9\a\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xd0\a\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -3076,10 +3371,33 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x0estaged_columns\x18P \x01(\v2\x12.tess.v1.SelectionR\rstagedColumns\x12\"\n" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
-	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x1a9\n" +
+	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12%\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"#\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
+	"\x05Reuse\x12\x1d\n" +
+	"\n" +
+	"keep_steps\x18\x01 \x01(\bR\tkeepSteps\x12&\n" +
+	"\x06offers\x18\x02 \x03(\v2\x0e.tess.v1.OfferR\x06offers\"\x96\x01\n" +
+	"\x05Offer\x12#\n" +
+	"\x04work\x18\x01 \x01(\v2\x0f.tess.v1.ReusedR\x04work\x12'\n" +
+	"\x06stored\x18\x02 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1e\n" +
+	"\n" +
+	"capability\x18\x03 \x01(\tR\n" +
+	"capability\x12\x1f\n" +
+	"\vresumed_log\x18\x04 \x01(\bR\n" +
+	"resumedLog\"\x96\x01\n" +
+	"\x06Reused\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\rR\x03job\x12(\n" +
+	"\x05steps\x18\x03 \x03(\v2\x12.tess.v1.SameStepsR\x05steps\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x12&\n" +
+	"\x0fsteps_per_input\x18\x05 \x01(\rR\rstepsPerInput\"G\n" +
+	"\tSameSteps\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\x12\x12\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"#\n" +
 	"\x04Race\x12\x1b\n" +
 	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\"T\n" +
 	"\tConfirmed\x12(\n" +
@@ -3203,7 +3521,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -3226,111 +3544,122 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Trim)(nil),         // 18: tess.v1.Trim
 	(*SyncResponse)(nil), // 19: tess.v1.SyncResponse
 	(*Binding)(nil),      // 20: tess.v1.Binding
-	(*Race)(nil),         // 21: tess.v1.Race
-	(*Confirmed)(nil),    // 22: tess.v1.Confirmed
-	(*StepRange)(nil),    // 23: tess.v1.StepRange
-	(*Shown)(nil),        // 24: tess.v1.Shown
-	(*Resume)(nil),       // 25: tess.v1.Resume
-	(*PushRequest)(nil),  // 26: tess.v1.PushRequest
-	(*Hangup)(nil),       // 27: tess.v1.Hangup
-	(*Ask)(nil),          // 28: tess.v1.Ask
-	(*PushResponse)(nil), // 29: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 30: tess.v1.PullRequest
-	(*PullResponse)(nil), // 31: tess.v1.PullResponse
-	(*Answer)(nil),       // 32: tess.v1.Answer
-	(*LineCall)(nil),     // 33: tess.v1.LineCall
-	(*LineReply)(nil),    // 34: tess.v1.LineReply
-	nil,                  // 35: tess.v1.Piece.CachesEntry
-	nil,                  // 36: tess.v1.Binding.LabelsEntry
-	nil,                  // 37: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 38: tess.v1.Resources
-	(*Peeked)(nil),       // 39: tess.v1.Peeked
-	(*AttemptID)(nil),    // 40: tess.v1.AttemptID
-	(*Selection)(nil),    // 41: tess.v1.Selection
-	(*Stored)(nil),       // 42: tess.v1.Stored
-	(*Node)(nil),         // 43: tess.v1.Node
-	(*Directory)(nil),    // 44: tess.v1.Directory
-	(*Peek)(nil),         // 45: tess.v1.Peek
-	(*Program)(nil),      // 46: tess.v1.Program
-	(*Needs)(nil),        // 47: tess.v1.Needs
-	(*Input)(nil),        // 48: tess.v1.Input
-	(*Claims)(nil),       // 49: tess.v1.Claims
+	(*Reuse)(nil),        // 21: tess.v1.Reuse
+	(*Offer)(nil),        // 22: tess.v1.Offer
+	(*Reused)(nil),       // 23: tess.v1.Reused
+	(*SameSteps)(nil),    // 24: tess.v1.SameSteps
+	(*Race)(nil),         // 25: tess.v1.Race
+	(*Confirmed)(nil),    // 26: tess.v1.Confirmed
+	(*StepRange)(nil),    // 27: tess.v1.StepRange
+	(*Shown)(nil),        // 28: tess.v1.Shown
+	(*Resume)(nil),       // 29: tess.v1.Resume
+	(*PushRequest)(nil),  // 30: tess.v1.PushRequest
+	(*Hangup)(nil),       // 31: tess.v1.Hangup
+	(*Ask)(nil),          // 32: tess.v1.Ask
+	(*PushResponse)(nil), // 33: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 34: tess.v1.PullRequest
+	(*PullResponse)(nil), // 35: tess.v1.PullResponse
+	(*Answer)(nil),       // 36: tess.v1.Answer
+	(*LineCall)(nil),     // 37: tess.v1.LineCall
+	(*LineReply)(nil),    // 38: tess.v1.LineReply
+	nil,                  // 39: tess.v1.Piece.CachesEntry
+	nil,                  // 40: tess.v1.Binding.LabelsEntry
+	nil,                  // 41: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 42: tess.v1.Resources
+	(*Peeked)(nil),       // 43: tess.v1.Peeked
+	(*AttemptID)(nil),    // 44: tess.v1.AttemptID
+	(*Selection)(nil),    // 45: tess.v1.Selection
+	(*Stored)(nil),       // 46: tess.v1.Stored
+	(*Node)(nil),         // 47: tess.v1.Node
+	(*Directory)(nil),    // 48: tess.v1.Directory
+	(*Peek)(nil),         // 49: tess.v1.Peek
+	(*Program)(nil),      // 50: tess.v1.Program
+	(*Needs)(nil),        // 51: tess.v1.Needs
+	(*Input)(nil),        // 52: tess.v1.Input
+	(*Claims)(nil),       // 53: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	38, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	42, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	10, // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	13, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	39, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	43, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
 	9,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
 	7,  // 7: tess.v1.SyncRequest.local:type_name -> tess.v1.Local
 	13, // 8: tess.v1.Local.entrusted:type_name -> tess.v1.Report
-	38, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
-	40, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	41, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	40, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	42, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
+	44, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	45, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	44, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 13: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	12, // 14: tess.v1.Held.usage:type_name -> tess.v1.Usage
 	11, // 15: tess.v1.Held.pace:type_name -> tess.v1.Pace
-	40, // 16: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	1,  // 17: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	2,  // 18: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	42, // 19: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	12, // 20: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	8,  // 21: tess.v1.Report.parked:type_name -> tess.v1.Parked
-	3,  // 22: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	15, // 23: tess.v1.Report.part:type_name -> tess.v1.Part
-	14, // 24: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	35, // 25: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	15, // 26: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	43, // 27: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	40, // 28: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	20, // 29: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	40, // 30: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	40, // 31: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	40, // 32: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	44, // 33: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	40, // 34: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	45, // 35: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	18, // 36: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	40, // 37: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
-	20, // 38: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
-	40, // 39: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	46, // 40: tess.v1.Binding.program:type_name -> tess.v1.Program
-	47, // 41: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	48, // 42: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	48, // 43: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	25, // 44: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	36, // 45: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	48, // 46: tess.v1.Binding.image:type_name -> tess.v1.Input
-	24, // 47: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	16, // 48: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	22, // 49: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	41, // 50: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	21, // 51: tess.v1.Binding.race:type_name -> tess.v1.Race
-	23, // 52: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	48, // 53: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	37, // 54: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	43, // 55: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	28, // 56: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	27, // 57: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	49, // 58: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 59: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	32, // 60: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	19, // 61: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 62: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	19, // 63: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	17, // 64: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	26, // 65: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	30, // 66: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	29, // 67: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	31, // 68: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	67, // [67:69] is the sub-list for method output_type
-	65, // [65:67] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	23, // 16: tess.v1.Usage.reused:type_name -> tess.v1.Reused
+	27, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
+	44, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	1,  // 19: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	2,  // 20: tess.v1.Report.cause:type_name -> tess.v1.Cause
+	46, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	12, // 22: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	8,  // 23: tess.v1.Report.parked:type_name -> tess.v1.Parked
+	3,  // 24: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	15, // 25: tess.v1.Report.part:type_name -> tess.v1.Part
+	14, // 26: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	39, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	15, // 28: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	47, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	44, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	20, // 31: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	44, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	44, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	44, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	48, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	44, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	49, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	18, // 38: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	44, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
+	20, // 40: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
+	44, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	50, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
+	51, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	52, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	52, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	29, // 46: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	40, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	52, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
+	28, // 49: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	16, // 50: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	26, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	45, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	25, // 53: tess.v1.Binding.race:type_name -> tess.v1.Race
+	21, // 54: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
+	22, // 55: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
+	23, // 56: tess.v1.Offer.work:type_name -> tess.v1.Reused
+	46, // 57: tess.v1.Offer.stored:type_name -> tess.v1.Stored
+	24, // 58: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
+	27, // 59: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	52, // 60: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	41, // 61: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	47, // 62: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	32, // 63: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	31, // 64: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	53, // 65: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 66: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	36, // 67: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 68: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 69: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 70: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 71: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	30, // 72: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	34, // 73: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	33, // 74: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	35, // 75: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	74, // [74:76] is the sub-list for method output_type
+	72, // [72:74] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -3348,7 +3677,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

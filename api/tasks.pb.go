@@ -52,6 +52,7 @@ type TaskSpec struct {
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
+	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"` // steps that committed jobs have run are not run again
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -259,6 +260,13 @@ func (x *TaskSpec) GetKeeping() *Keeping {
 		return x.Keeping
 	}
 	return nil
+}
+
+func (x *TaskSpec) GetReuse() bool {
+	if x != nil {
+		return x.Reuse
+	}
+	return false
 }
 
 type Sweep struct {
@@ -771,6 +779,7 @@ type SubmitResponse struct {
 	Repeated      bool                   `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"`                       // the key already had this task
 	DeliversTo    string                 `protobuf:"bytes,270,opt,name=delivers_to,json=deliversTo,proto3" json:"delivers_to,omitempty"` // NAME:/PATH
 	KeepS         float64                `protobuf:"fixed64,271,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`              // it is removed this long after it has ended and been delivered; 0 is never
+	Reusable      *Reusable              `protobuf:"bytes,310,opt,name=reusable,proto3" json:"reusable,omitempty"`                       // with reuse, unless it is a repeat or the task's inputs are yet to be made
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -847,6 +856,66 @@ func (x *SubmitResponse) GetKeepS() float64 {
 	return 0
 }
 
+func (x *SubmitResponse) GetReusable() *Reusable {
+	if x != nil {
+		return x.Reusable
+	}
+	return nil
+}
+
+// Reusable counts a task's inputs, or its jobs where the command has no {input}.
+type Reusable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Found         uint64                 `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"` // whose steps a committed job has run
+	Of            uint64                 `protobuf:"varint,2,opt,name=of,proto3" json:"of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reusable) Reset() {
+	*x = Reusable{}
+	mi := &file_api_tasks_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reusable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reusable) ProtoMessage() {}
+
+func (x *Reusable) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reusable.ProtoReflect.Descriptor instead.
+func (*Reusable) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Reusable) GetFound() uint64 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
+}
+
+func (x *Reusable) GetOf() uint64 {
+	if x != nil {
+		return x.Of
+	}
+	return 0
+}
+
 type PlanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *TaskSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -856,7 +925,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +937,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +950,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+	return file_api_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanRequest) GetSpec() *TaskSpec {
@@ -904,13 +973,14 @@ type PlanResponse struct {
 	Datasets      []string               `protobuf:"bytes,9,rep,name=datasets,proto3" json:"datasets,omitempty"`                                                                                               // as NAME@VERSION
 	Reclaim       string                 `protobuf:"bytes,10,opt,name=reclaim,proto3" json:"reclaim,omitempty"`                                                                                                // what a reclaim would cost, as a sentence
 	Warnings      []string               `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Reusable      *Reusable              `protobuf:"bytes,310,opt,name=reusable,proto3" json:"reusable,omitempty"` // as in SubmitResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +992,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1005,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+	return file_api_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanResponse) GetJobs() uint32 {
@@ -1015,6 +1085,13 @@ func (x *PlanResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *PlanResponse) GetReusable() *Reusable {
+	if x != nil {
+		return x.Reusable
+	}
+	return nil
+}
+
 // Each job of a merge gets its parts, in job order, as inputs, and must write `output`.
 type MergeRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
@@ -1042,7 +1119,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1131,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1144,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{13}
+	return file_api_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeRequest) GetKey() string {
@@ -1200,14 +1277,15 @@ type RehearseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"` // empty is where it last ran, or else any
+	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`                              // empty is where it last ran, or else any
+	FailedStep    bool                   `protobuf:"varint,310,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"` // refuse a job that has never failed, and describe its last failure
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RehearseRequest) Reset() {
 	*x = RehearseRequest{}
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1297,7 @@ func (x *RehearseRequest) String() string {
 func (*RehearseRequest) ProtoMessage() {}
 
 func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1310,7 @@ func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
 func (*RehearseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{14}
+	return file_api_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RehearseRequest) GetTask() uint64 {
@@ -1256,18 +1334,26 @@ func (x *RehearseRequest) GetRegion() string {
 	return ""
 }
 
+func (x *RehearseRequest) GetFailedStep() bool {
+	if x != nil {
+		return x.FailedStep
+	}
+	return false
+}
+
 type RehearseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Binding       *Binding               `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"` // as Directory.ForRegion trims it
+	Failure       *Attempt               `protobuf:"bytes,310,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RehearseResponse) Reset() {
 	*x = RehearseResponse{}
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1365,7 @@ func (x *RehearseResponse) String() string {
 func (*RehearseResponse) ProtoMessage() {}
 
 func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1378,7 @@ func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
 func (*RehearseResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{15}
+	return file_api_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RehearseResponse) GetBinding() *Binding {
@@ -1316,6 +1402,13 @@ func (x *RehearseResponse) GetDirectory() *Directory {
 	return nil
 }
 
+func (x *RehearseResponse) GetFailure() *Attempt {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1326,7 +1419,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1431,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1444,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{16}
+	return file_api_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusRequest) GetTask() uint64 {
@@ -1401,7 +1494,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1506,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1519,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{17}
+	return file_api_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -1618,7 +1711,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1723,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1736,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{18}
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -1684,7 +1777,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1789,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1802,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -1742,7 +1835,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1847,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1860,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -1824,7 +1917,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1929,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1942,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -1899,7 +1992,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +2004,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +2017,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -2030,7 +2123,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2042,7 +2135,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2055,7 +2148,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -2194,7 +2287,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2206,7 +2299,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2219,7 +2312,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -2250,7 +2343,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2355,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2368,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -2333,7 +2426,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2438,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2451,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2405,7 +2498,7 @@ type EqualInputs struct {
 
 func (x *EqualInputs) Reset() {
 	*x = EqualInputs{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2417,7 +2510,7 @@ func (x *EqualInputs) String() string {
 func (*EqualInputs) ProtoMessage() {}
 
 func (x *EqualInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2430,7 +2523,7 @@ func (x *EqualInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
 func (*EqualInputs) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EqualInputs) GetTask() uint64 {
@@ -2502,7 +2595,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2607,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2620,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2614,7 +2707,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2719,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2732,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2687,7 +2780,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2792,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2805,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2738,7 +2831,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2843,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2856,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2794,7 +2887,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2899,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2912,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -2925,7 +3018,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3030,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3043,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -2992,7 +3085,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3097,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3110,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -3050,7 +3143,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3062,7 +3155,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3075,7 +3168,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -3101,7 +3194,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3206,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3219,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UsageRow) GetName() string {
@@ -3190,7 +3283,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3295,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3308,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3256,7 +3349,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3361,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3374,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3311,7 +3404,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3416,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3429,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Visit) GetUser() string {
@@ -3403,7 +3496,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3415,7 +3508,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3428,7 +3521,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3567,7 +3660,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3579,7 +3672,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3592,7 +3685,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Dataset) GetName() string {
@@ -3670,7 +3763,7 @@ type ShareDatasetRequest struct {
 
 func (x *ShareDatasetRequest) Reset() {
 	*x = ShareDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3682,7 +3775,7 @@ func (x *ShareDatasetRequest) String() string {
 func (*ShareDatasetRequest) ProtoMessage() {}
 
 func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3695,7 +3788,7 @@ func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShareDatasetRequest) GetName() string {
@@ -3735,7 +3828,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3840,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3853,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -3780,7 +3873,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +3885,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +3898,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3831,7 +3924,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3936,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3949,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -3881,7 +3974,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +3986,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +3999,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -3961,7 +4054,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3973,7 +4066,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3986,7 +4079,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -4013,7 +4106,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4118,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4131,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -4065,7 +4158,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4077,7 +4170,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4090,7 +4183,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4116,7 +4209,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4128,7 +4221,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4141,7 +4234,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4159,7 +4252,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4264,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4277,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 type ListDatasetsResponse struct {
@@ -4196,7 +4289,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4208,7 +4301,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4221,7 +4314,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4242,7 +4335,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4254,7 +4347,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4267,7 +4360,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4303,7 +4396,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4315,7 +4408,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4328,7 +4421,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4370,7 +4463,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4382,7 +4475,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4395,7 +4488,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4429,7 +4522,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4441,7 +4534,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4454,7 +4547,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4483,7 +4576,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4495,7 +4588,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4508,7 +4601,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4548,7 +4641,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4653,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4666,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4592,7 +4685,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4697,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4710,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4636,7 +4729,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4648,7 +4741,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4661,7 +4754,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4680,7 +4773,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4692,7 +4785,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4705,7 +4798,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -4725,7 +4818,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4830,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4843,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -4775,7 +4868,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4880,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4893,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 type TombstonesRequest struct {
@@ -4813,7 +4906,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4825,7 +4918,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4838,7 +4931,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4865,7 +4958,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4877,7 +4970,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4890,7 +4983,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -4911,7 +5004,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\x9a\x06\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xb1\x06\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -4941,7 +5034,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04text\x18< \x03(\tR\x04text\x12\x1b\n" +
 	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
-	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\"3\n" +
+	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x12\x15\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
@@ -4980,7 +5074,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12+\n" +
 	"\x05merge\x18\x03 \x01(\v2\x15.tess.v1.MergeRequestR\x05merge\x12\x16\n" +
-	"\x06intent\x18\x04 \x01(\fR\x06intent\"\xaa\x01\n" +
+	"\x06intent\x18\x04 \x01(\fR\x06intent\"\xda\x01\n" +
 	"\x0eSubmitResponse\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x1a\n" +
@@ -4988,9 +5082,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\brepeated\x18( \x01(\bR\brepeated\x12 \n" +
 	"\vdelivers_to\x18\x8e\x02 \x01(\tR\n" +
 	"deliversTo\x12\x16\n" +
-	"\x06keep_s\x18\x8f\x02 \x01(\x01R\x05keepS\"4\n" +
+	"\x06keep_s\x18\x8f\x02 \x01(\x01R\x05keepS\x12.\n" +
+	"\breusable\x18\xb6\x02 \x01(\v2\x11.tess.v1.ReusableR\breusable\"0\n" +
+	"\bReusable\x12\x14\n" +
+	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\x04R\x02of\"4\n" +
 	"\vPlanRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x9f\x03\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\xcf\x03\n" +
 	"\fPlanResponse\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
@@ -5006,7 +5104,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bdatasets\x18\t \x03(\tR\bdatasets\x12\x18\n" +
 	"\areclaim\x18\n" +
 	" \x01(\tR\areclaim\x12\x1a\n" +
-	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
+	"\bwarnings\x18\v \x03(\tR\bwarnings\x12.\n" +
+	"\breusable\x18\xb6\x02 \x01(\v2\x11.tess.v1.ReusableR\breusable\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8e\x05\n" +
@@ -5035,15 +5134,18 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_laid_over\"O\n" +
+	"_laid_over\"q\n" +
 	"\x0fRehearseRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\"\x88\x01\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12 \n" +
+	"\vfailed_step\x18\xb6\x02 \x01(\bR\n" +
+	"failedStep\"\xb5\x01\n" +
 	"\x10RehearseResponse\x12*\n" +
 	"\abinding\x18\x01 \x01(\v2\x10.tess.v1.BindingR\abinding\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x120\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12+\n" +
+	"\afailure\x18\xb6\x02 \x01(\v2\x10.tess.v1.AttemptR\afailure\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe8\x05\n" +
@@ -5405,7 +5507,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 75)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -5418,221 +5520,225 @@ var file_api_tasks_proto_goTypes = []any{
 	(*SubmitRequest)(nil),        // 8: tess.v1.SubmitRequest
 	(*RecallRequest)(nil),        // 9: tess.v1.RecallRequest
 	(*SubmitResponse)(nil),       // 10: tess.v1.SubmitResponse
-	(*PlanRequest)(nil),          // 11: tess.v1.PlanRequest
-	(*PlanResponse)(nil),         // 12: tess.v1.PlanResponse
-	(*MergeRequest)(nil),         // 13: tess.v1.MergeRequest
-	(*RehearseRequest)(nil),      // 14: tess.v1.RehearseRequest
-	(*RehearseResponse)(nil),     // 15: tess.v1.RehearseResponse
-	(*StatusRequest)(nil),        // 16: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 17: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 18: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 19: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 20: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 21: tess.v1.JobsResponse
-	(*Job)(nil),                  // 22: tess.v1.Job
-	(*Attempt)(nil),              // 23: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 24: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 25: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 26: tess.v1.Lineage
-	(*EqualInputs)(nil),          // 27: tess.v1.EqualInputs
-	(*Code)(nil),                 // 28: tess.v1.Code
-	(*Omission)(nil),             // 29: tess.v1.Omission
-	(*WhyRequest)(nil),           // 30: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 31: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 32: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 33: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 34: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 35: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 36: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 37: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 38: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 39: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 40: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 41: tess.v1.Dataset
-	(*ShareDatasetRequest)(nil),  // 42: tess.v1.ShareDatasetRequest
-	(*WarmDatasetRequest)(nil),   // 43: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 44: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 45: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 46: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 47: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 48: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 49: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 50: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 51: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 52: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 53: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 54: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 55: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 56: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 57: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 58: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 59: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 60: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 61: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 62: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 63: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 64: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 65: tess.v1.TombstonesResponse
-	nil,                          // 66: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 67: tess.v1.JobSpec.EnvEntry
-	nil,                          // 68: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 69: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 70: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 71: tess.v1.Job.LabelsEntry
-	nil,                          // 72: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 73: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 74: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 75: tess.v1.Program
-	(*Needs)(nil),                // 76: tess.v1.Needs
-	(*Keeping)(nil),              // 77: tess.v1.Keeping
-	(*Stored)(nil),               // 78: tess.v1.Stored
-	(*Manifest)(nil),             // 79: tess.v1.Manifest
-	(*Node)(nil),                 // 80: tess.v1.Node
-	(*Binding)(nil),              // 81: tess.v1.Binding
-	(*Directory)(nil),            // 82: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 83: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 84: tess.v1.Expiry
-	(*AttemptID)(nil),            // 85: tess.v1.AttemptID
-	(Outcome)(0),                 // 86: tess.v1.Outcome
-	(*Usage)(nil),                // 87: tess.v1.Usage
-	(Cause)(0),                   // 88: tess.v1.Cause
-	(*File)(nil),                 // 89: tess.v1.File
-	(*Input)(nil),                // 90: tess.v1.Input
+	(*Reusable)(nil),             // 11: tess.v1.Reusable
+	(*PlanRequest)(nil),          // 12: tess.v1.PlanRequest
+	(*PlanResponse)(nil),         // 13: tess.v1.PlanResponse
+	(*MergeRequest)(nil),         // 14: tess.v1.MergeRequest
+	(*RehearseRequest)(nil),      // 15: tess.v1.RehearseRequest
+	(*RehearseResponse)(nil),     // 16: tess.v1.RehearseResponse
+	(*StatusRequest)(nil),        // 17: tess.v1.StatusRequest
+	(*TaskStatus)(nil),           // 18: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 19: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 20: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 21: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 22: tess.v1.JobsResponse
+	(*Job)(nil),                  // 23: tess.v1.Job
+	(*Attempt)(nil),              // 24: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 25: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 26: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 27: tess.v1.Lineage
+	(*EqualInputs)(nil),          // 28: tess.v1.EqualInputs
+	(*Code)(nil),                 // 29: tess.v1.Code
+	(*Omission)(nil),             // 30: tess.v1.Omission
+	(*WhyRequest)(nil),           // 31: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 32: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 33: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 34: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 35: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 36: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 37: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 38: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 39: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 40: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 41: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 42: tess.v1.Dataset
+	(*ShareDatasetRequest)(nil),  // 43: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 44: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 45: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 46: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 47: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 48: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 49: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 50: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 51: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 52: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 53: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 54: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 55: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 56: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 57: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 58: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 59: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 60: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 61: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 62: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 63: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 64: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 65: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 66: tess.v1.TombstonesResponse
+	nil,                          // 67: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 68: tess.v1.JobSpec.EnvEntry
+	nil,                          // 69: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 70: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 71: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 72: tess.v1.Job.LabelsEntry
+	nil,                          // 73: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 74: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 75: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 76: tess.v1.Program
+	(*Needs)(nil),                // 77: tess.v1.Needs
+	(*Keeping)(nil),              // 78: tess.v1.Keeping
+	(*Stored)(nil),               // 79: tess.v1.Stored
+	(*Manifest)(nil),             // 80: tess.v1.Manifest
+	(*Node)(nil),                 // 81: tess.v1.Node
+	(*Binding)(nil),              // 82: tess.v1.Binding
+	(*Directory)(nil),            // 83: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 84: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 85: tess.v1.Expiry
+	(*AttemptID)(nil),            // 86: tess.v1.AttemptID
+	(Outcome)(0),                 // 87: tess.v1.Outcome
+	(*Usage)(nil),                // 88: tess.v1.Usage
+	(Cause)(0),                   // 89: tess.v1.Cause
+	(*File)(nil),                 // 90: tess.v1.File
+	(*Input)(nil),                // 91: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	75, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	76, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
-	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
-	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
-	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
-	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	77, // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
-	76, // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	66, // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	67, // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	78, // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	79, // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	80, // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
-	0,  // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
-	0,  // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
-	13, // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
-	0,  // 16: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	68, // 17: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	81, // 18: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	76, // 19: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
-	3,  // 20: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
-	3,  // 21: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	69, // 22: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	77, // 23: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	81, // 24: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	82, // 25: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	83, // 26: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	84, // 27: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
-	17, // 28: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	22, // 29: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	80, // 30: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	70, // 31: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	23, // 32: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	71, // 33: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	29, // 34: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	85, // 35: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	86, // 36: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	87, // 37: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	78, // 38: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	88, // 39: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	17, // 40: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 41: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,  // 42: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	80, // 43: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	26, // 44: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	28, // 45: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	29, // 46: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	27, // 47: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	76, // 48: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 49: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	36, // 50: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	39, // 51: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	85, // 52: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	89, // 53: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 54: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	89, // 55: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	89, // 56: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	72, // 57: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	89, // 58: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	89, // 59: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	41, // 60: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	41, // 61: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	73, // 62: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	89, // 63: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	90, // 64: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	82, // 65: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	74, // 66: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	85, // 67: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	85, // 68: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	62, // 69: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	4,  // 70: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 71: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 72: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 73: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 74: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 75: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 76: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 77: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 78: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 79: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 80: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	30, // 81: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	32, // 82: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	34, // 83: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	37, // 84: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	40, // 85: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	44, // 86: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	42, // 87: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	47, // 88: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	45, // 89: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	49, // 90: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	51, // 91: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	53, // 92: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	43, // 93: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	55, // 94: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	57, // 95: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	64, // 96: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	61, // 97: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	59, // 98: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,  // 99: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 100: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 101: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 102: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 103: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 104: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 105: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 106: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 107: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 108: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 109: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	31, // 110: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	33, // 111: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	35, // 112: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	38, // 113: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	41, // 114: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	41, // 115: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	52, // 116: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	48, // 117: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	46, // 118: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	50, // 119: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	52, // 120: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	54, // 121: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	41, // 122: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	56, // 123: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	58, // 124: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	65, // 125: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	63, // 126: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	60, // 127: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	99, // [99:128] is the sub-list for method output_type
-	70, // [70:99] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	76,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	77,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	2,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
+	3,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
+	1,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
+	3,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
+	78,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	77,  // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	67,  // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	68,  // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	79,  // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	80,  // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	81,  // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	0,   // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
+	0,   // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
+	14,  // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
+	11,  // 16: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
+	0,   // 17: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
+	69,  // 18: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	82,  // 19: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	11,  // 20: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
+	77,  // 21: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	3,   // 22: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
+	3,   // 23: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
+	70,  // 24: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	78,  // 25: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	82,  // 26: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	83,  // 27: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	24,  // 28: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
+	84,  // 29: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	85,  // 30: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	18,  // 31: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	23,  // 32: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	81,  // 33: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	71,  // 34: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	24,  // 35: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	72,  // 36: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	30,  // 37: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	86,  // 38: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	87,  // 39: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	88,  // 40: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	79,  // 41: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	89,  // 42: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	18,  // 43: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 44: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	3,   // 45: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	81,  // 46: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	27,  // 47: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	29,  // 48: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	30,  // 49: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	28,  // 50: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	77,  // 51: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,   // 52: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	37,  // 53: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	40,  // 54: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	86,  // 55: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	90,  // 56: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,   // 57: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	90,  // 58: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	90,  // 59: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	73,  // 60: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	90,  // 61: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	90,  // 62: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	42,  // 63: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	42,  // 64: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	74,  // 65: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	90,  // 66: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	91,  // 67: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	83,  // 68: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	75,  // 69: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	86,  // 70: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	86,  // 71: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	63,  // 72: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	4,   // 73: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,   // 74: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,   // 75: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,   // 76: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	12,  // 77: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	14,  // 78: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	17,  // 79: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	19,  // 80: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	21,  // 81: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	15,  // 82: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	25,  // 83: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	31,  // 84: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	33,  // 85: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	35,  // 86: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	38,  // 87: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	41,  // 88: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	45,  // 89: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	43,  // 90: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	48,  // 91: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	46,  // 92: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	50,  // 93: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	52,  // 94: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	54,  // 95: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	44,  // 96: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	56,  // 97: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	58,  // 98: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	65,  // 99: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	62,  // 100: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	60,  // 101: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,   // 102: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,   // 103: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10,  // 104: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10,  // 105: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	13,  // 106: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10,  // 107: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	18,  // 108: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	20,  // 109: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	22,  // 110: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	16,  // 111: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	26,  // 112: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	32,  // 113: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	34,  // 114: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	36,  // 115: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	39,  // 116: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	42,  // 117: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	42,  // 118: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	53,  // 119: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	49,  // 120: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	47,  // 121: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	51,  // 122: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	53,  // 123: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	55,  // 124: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	42,  // 125: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	57,  // 126: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	59,  // 127: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	66,  // 128: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	64,  // 129: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	61,  // 130: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	102, // [102:131] is the sub-list for method output_type
+	73,  // [73:102] is the sub-list for method input_type
+	73,  // [73:73] is the sub-list for extension type_name
+	73,  // [73:73] is the sub-list for extension extendee
+	0,   // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -5644,18 +5750,18 @@ func file_api_tasks_proto_init() {
 	file_api_delivery_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
-	file_api_tasks_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[21].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[22].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[30].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[31].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   75,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -26,8 +26,9 @@ func (c *Command) past06() bool {
 	return c.keepsOutputs() || c.GetDropCopies() != nil || c.GetAddStock() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
 		c.GetSubmit().GetInfo().GetSampled() ||
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
+		len(c.GetSubmit().GetInfo().GetRecipe()) > 0 ||
 		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool {
-			return op.GetCause() != 0 || op.GetBind().Racer() || op.GetAdopt() != nil || len(op.GetReport().GetStored().GetRegions()) > 0
+			return op.GetCause() != 0 || op.GetBind().Racer() || op.GetBind().GetToken() != "" || op.GetAdopt() != nil || len(op.GetReport().GetStored().GetRegions()) > 0
 		})
 }
 

@@ -1722,6 +1722,8 @@ type Run struct {
 	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"`           // what it takes of the pilot
 	Retained      bool                   `protobuf:"varint,5,opt,name=retained,proto3" json:"retained,omitempty"`            // was live in a restored backup, so may have committed since: its object is never tombstoned
 	SavedS        float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // of a stopped attempt, as a Stay gave it; the books have it
+	Token         string                 `protobuf:"bytes,310,opt,name=token,proto3" json:"token,omitempty"`                 // the id of the site's token that its pilot came with
+	Personal      bool                   `protobuf:"varint,311,opt,name=personal,proto3" json:"personal,omitempty"`          // that token serves only this user
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1789,6 +1791,20 @@ func (x *Run) GetSavedS() float64 {
 		return x.SavedS
 	}
 	return 0
+}
+
+func (x *Run) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Run) GetPersonal() bool {
+	if x != nil {
+		return x.Personal
+	}
+	return false
 }
 
 // Submit logs a task in one command or several. The first has `info`, later ones `draft`, and the last `seal`.
@@ -2177,20 +2193,23 @@ func (x *Seal) GetKeepsJobHolds() bool {
 
 // Plan is what one job has of its own. A job with nothing has no plan.
 type Plan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Job           uint32                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
-	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
-	Sizes         []int64                `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Dataset       string                 `protobuf:"bytes,4,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	Args          []string               `protobuf:"bytes,5,rep,name=args,proto3" json:"args,omitempty"`
-	Needs         *api.Needs             `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
-	Labels        map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Env           map[string]string      `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Parts         []uint32               `protobuf:"varint,9,rep,packed,name=parts,proto3" json:"parts,omitempty"` // in a merge: the jobs whose outputs it reads
-	Leaf          bool                   `protobuf:"varint,10,opt,name=leaf,proto3" json:"leaf,omitempty"`         // those are jobs of the merged task, not of this one
-	Intermediate  bool                   `protobuf:"varint,11,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Job            uint32                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
+	Files          []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Sizes          []int64                `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Dataset        string                 `protobuf:"bytes,4,opt,name=dataset,proto3" json:"dataset,omitempty"`
+	Args           []string               `protobuf:"bytes,5,rep,name=args,proto3" json:"args,omitempty"`
+	Needs          *api.Needs             `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
+	Labels         map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Env            map[string]string      `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Parts          []uint32               `protobuf:"varint,9,rep,packed,name=parts,proto3" json:"parts,omitempty"` // in a merge: the jobs whose outputs it reads
+	Leaf           bool                   `protobuf:"varint,10,opt,name=leaf,proto3" json:"leaf,omitempty"`         // those are jobs of the merged task, not of this one
+	Intermediate   bool                   `protobuf:"varint,11,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
+	Reused         []*api.Reused          `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`
+	ReusedTokens   []string               `protobuf:"bytes,311,rep,name=reused_tokens,json=reusedTokens,proto3" json:"reused_tokens,omitempty"` // as in Run, of all that went into those jobs' outputs
+	ReusedPersonal bool                   `protobuf:"varint,312,opt,name=reused_personal,json=reusedPersonal,proto3" json:"reused_personal,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Plan) Reset() {
@@ -2300,6 +2319,27 @@ func (x *Plan) GetIntermediate() bool {
 	return false
 }
 
+func (x *Plan) GetReused() []*api.Reused {
+	if x != nil {
+		return x.Reused
+	}
+	return nil
+}
+
+func (x *Plan) GetReusedTokens() []string {
+	if x != nil {
+		return x.ReusedTokens
+	}
+	return nil
+}
+
+func (x *Plan) GetReusedPersonal() bool {
+	if x != nil {
+		return x.ReusedPersonal
+	}
+	return false
+}
+
 // Info is the frozen part of a task.
 type Info struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2340,6 +2380,7 @@ type Info struct {
 	KeepMs          int64                  `protobuf:"varint,271,opt,name=keep_ms,json=keepMs,proto3" json:"keep_ms,omitempty"`
 	WantsGpus       bool                   `protobuf:"varint,272,opt,name=wants_gpus,json=wantsGpus,proto3" json:"wants_gpus,omitempty"` // some job does
 	Sampled         bool                   `protobuf:"varint,350,opt,name=sampled,proto3" json:"sampled,omitempty"`                      // its program has a sample, of which an older leader's lineage would not tell
+	Recipe          []byte                 `protobuf:"bytes,310,opt,name=recipe,proto3" json:"recipe,omitempty"`                         // set by the leader for a task with --reuse: a digest that all tasks share whose steps may be the same
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2631,6 +2672,13 @@ func (x *Info) GetSampled() bool {
 		return x.Sampled
 	}
 	return false
+}
+
+func (x *Info) GetRecipe() []byte {
+	if x != nil {
+		return x.Recipe
+	}
+	return nil
 }
 
 // Progress is the part of a task that changes.
@@ -5022,13 +5070,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xc0\x01\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xf4\x01\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
 	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x1a\n" +
 	"\bretained\x18\x05 \x01(\bR\bretained\x12\x17\n" +
-	"\asaved_s\x18\x06 \x01(\x01R\x06savedSJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
+	"\asaved_s\x18\x06 \x01(\x01R\x06savedS\x12\x15\n" +
+	"\x05token\x18\xb6\x02 \x01(\tR\x05token\x12\x1b\n" +
+	"\bpersonal\x18\xb7\x02 \x01(\bR\bpersonalJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +
@@ -5061,7 +5111,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\fR\ablocked\x12\x12\n" +
 	"\x04held\x18( \x01(\fR\x04held\x12&\n" +
-	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\"\xc2\x03\n" +
+	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\"\xbc\x04\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -5074,13 +5124,16 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05parts\x18\t \x03(\rR\x05parts\x12\x12\n" +
 	"\x04leaf\x18\n" +
 	" \x01(\bR\x04leaf\x12\"\n" +
-	"\fintermediate\x18\v \x01(\bR\fintermediate\x1a9\n" +
+	"\fintermediate\x18\v \x01(\bR\fintermediate\x12(\n" +
+	"\x06reused\x18\xb6\x02 \x03(\v2\x0f.tess.v1.ReusedR\x06reused\x12$\n" +
+	"\rreused_tokens\x18\xb7\x02 \x03(\tR\freusedTokens\x12(\n" +
+	"\x0freused_personal\x18\xb8\x02 \x01(\bR\x0ereusedPersonal\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\t\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -5124,7 +5177,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\akeep_ms\x18\x8f\x02 \x01(\x03R\x06keepMs\x12\x1e\n" +
 	"\n" +
 	"wants_gpus\x18\x90\x02 \x01(\bR\twantsGpus\x12\x19\n" +
-	"\asampled\x18\xde\x02 \x01(\bR\asampled\x1aA\n" +
+	"\asampled\x18\xde\x02 \x01(\bR\asampled\x12\x17\n" +
+	"\x06recipe\x18\xb6\x02 \x01(\fR\x06recipe\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbe\b\n" +
@@ -5424,13 +5478,14 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*api.Lineage)(nil),      // 63: tess.v1.Lineage
 	(*api.File)(nil),         // 64: tess.v1.File
 	(*api.Needs)(nil),        // 65: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 66: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 67: tess.v1.Outcome
-	(*api.Omission)(nil),     // 68: tess.v1.Omission
-	(*api.Part)(nil),         // 69: tess.v1.Part
-	(*api.Stored)(nil),       // 70: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 71: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 72: tess.v1.Upload
+	(*api.Reused)(nil),       // 66: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 67: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 68: tess.v1.Outcome
+	(*api.Omission)(nil),     // 69: tess.v1.Omission
+	(*api.Part)(nil),         // 70: tess.v1.Part
+	(*api.Stored)(nil),       // 71: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 72: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 73: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -5492,35 +5547,36 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	65, // 56: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
 	54, // 57: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
 	55, // 58: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	66, // 59: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	56, // 60: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 61: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	28, // 62: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	67, // 63: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19, // 64: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	28, // 65: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	68, // 66: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	30, // 67: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	69, // 68: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	29, // 69: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 70: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	70, // 71: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	34, // 72: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	64, // 73: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	71, // 74: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	72, // 75: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	36, // 76: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	64, // 77: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	45, // 78: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	70, // 79: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	47, // 80: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	70, // 81: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	52, // 82: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	83, // [83:83] is the sub-list for method output_type
-	83, // [83:83] is the sub-list for method input_type
-	83, // [83:83] is the sub-list for extension type_name
-	83, // [83:83] is the sub-list for extension extendee
-	0,  // [0:83] is the sub-list for field type_name
+	66, // 59: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	67, // 60: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	56, // 61: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 62: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	28, // 63: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	68, // 64: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19, // 65: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	28, // 66: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	69, // 67: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	30, // 68: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	70, // 69: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	29, // 70: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 71: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	71, // 72: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	34, // 73: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	64, // 74: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	72, // 75: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	73, // 76: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	36, // 77: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	64, // 78: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	45, // 79: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	71, // 80: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	47, // 81: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	71, // 82: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	52, // 83: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	84, // [84:84] is the sub-list for method output_type
+	84, // [84:84] is the sub-list for method input_type
+	84, // [84:84] is the sub-list for extension type_name
+	84, // [84:84] is the sub-list for extension extendee
+	0,  // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
