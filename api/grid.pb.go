@@ -1455,6 +1455,7 @@ type NodeStatus struct {
 	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                                                                                               // the newest key it holds
 	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                                                                                                  // of a matchmaker: rises with each release that adds commands to the log
 	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`                                                                                                        // as `tess version` prints it
+	FindsSlow            []string               `protobuf:"bytes,31,rep,name=finds_slow,json=findsSlow,proto3" json:"finds_slow,omitempty"`                                                                                   // the servers that it goes around, as far slower than their peers
 	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                                                                                                      // of a store: changes whenever it may have lost a copy
 	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"`                                                                      // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
 	SavesIncarnation     string                 `protobuf:"bytes,51,opt,name=saves_incarnation,json=savesIncarnation,proto3" json:"saves_incarnation,omitempty"`                                                              // of a cache or store: new at each start
@@ -1555,6 +1556,13 @@ func (x *NodeStatus) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetFindsSlow() []string {
+	if x != nil {
+		return x.FindsSlow
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetHoldings() string {
@@ -2890,7 +2898,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xbd\x04\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xdc\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2905,7 +2913,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\n" +
 	"vocabulary\x18\b \x01(\rR\n" +
 	"vocabulary\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1a\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1d\n" +
+	"\n" +
+	"finds_slow\x18\x1f \x03(\tR\tfindsSlow\x12\x1a\n" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12%\n" +
 	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\x12+\n" +
 	"\x11saves_incarnation\x183 \x01(\tR\x10savesIncarnation\x12H\n" +

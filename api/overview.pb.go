@@ -89,10 +89,11 @@ type GridState struct {
 	Regions       []*RegionState         `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Sites         []*SiteState           `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	Nodes         []*NodeState           `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`  // what `tess grid --check` prints; empty when all is well
-	Reading       bool                   `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"`   // the only problem is that stores are still reading their copies: ask again with the same ticket
-	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"` // always set; without it the command of release 0.6 does not trust a check
-	Warnings      []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"` // what would be a problem after one more fault; the check prints these, and passes
+	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`                                                                                                              // what `tess grid --check` prints; empty when all is well
+	Reading       bool                   `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"`                                                                                                               // the only problem is that stores are still reading their copies: ask again with the same ticket
+	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"`                                                                                                             // always set; without it the command of release 0.6 does not trust a check
+	Warnings      []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                                                             // what would be a problem after one more fault; the check prints these, and passes
+	SlowForPilots map[string]uint32      `protobuf:"bytes,21,rep,name=slow_for_pilots,json=slowForPilots,proto3" json:"slow_for_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many pilots go around each server, as far slower than its peers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +180,13 @@ func (x *GridState) GetVerifies() bool {
 func (x *GridState) GetWarnings() []string {
 	if x != nil {
 		return x.Warnings
+	}
+	return nil
+}
+
+func (x *GridState) GetSlowForPilots() map[string]uint32 {
+	if x != nil {
+		return x.SlowForPilots
 	}
 	return nil
 }
@@ -552,7 +560,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\vGridRequest\x12\x14\n" +
 	"\x05check\x18\x01 \x01(\bR\x05check\x12\x12\n" +
 	"\x04deep\x18\x02 \x01(\bR\x04deep\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"\x95\x02\n" +
+	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"\xa6\x03\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.tess.v1.RegionStateR\aregions\x12(\n" +
@@ -561,7 +569,11 @@ const file_api_overview_proto_rawDesc = "" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x18\n" +
 	"\areading\x18\x06 \x01(\bR\areading\x12\x1a\n" +
 	"\bverifies\x18\a \x01(\bR\bverifies\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\x98\x04\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12M\n" +
+	"\x0fslow_for_pilots\x18\x15 \x03(\v2%.tess.v1.GridState.SlowForPilotsEntryR\rslowForPilots\x1a@\n" +
+	"\x12SlowForPilotsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x98\x04\n" +
 	"\vRegionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\forigin_bytes\x18\x02 \x01(\x03R\voriginBytes\x12!\n" +
@@ -623,7 +635,7 @@ func file_api_overview_proto_rawDescGZIP() []byte {
 	return file_api_overview_proto_rawDescData
 }
 
-var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_overview_proto_goTypes = []any{
 	(*GridRequest)(nil), // 0: tess.v1.GridRequest
 	(*GridState)(nil),   // 1: tess.v1.GridState
@@ -631,29 +643,31 @@ var file_api_overview_proto_goTypes = []any{
 	(*Traffic)(nil),     // 3: tess.v1.Traffic
 	(*SiteState)(nil),   // 4: tess.v1.SiteState
 	(*NodeState)(nil),   // 5: tess.v1.NodeState
-	nil,                 // 6: tess.v1.RegionState.CachesEntry
-	nil,                 // 7: tess.v1.SiteState.VersionsEntry
-	nil,                 // 8: tess.v1.SiteState.BusyPilotsEntry
-	(*Node)(nil),        // 9: tess.v1.Node
-	(*NodeStatus)(nil),  // 10: tess.v1.NodeStatus
+	nil,                 // 6: tess.v1.GridState.SlowForPilotsEntry
+	nil,                 // 7: tess.v1.RegionState.CachesEntry
+	nil,                 // 8: tess.v1.SiteState.VersionsEntry
+	nil,                 // 9: tess.v1.SiteState.BusyPilotsEntry
+	(*Node)(nil),        // 10: tess.v1.Node
+	(*NodeStatus)(nil),  // 11: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
 	4,  // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
 	5,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
-	6,  // 3: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
-	7,  // 4: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	8,  // 5: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
-	9,  // 6: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	10, // 7: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	3,  // 8: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
-	0,  // 9: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1,  // 10: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 3: tess.v1.GridState.slow_for_pilots:type_name -> tess.v1.GridState.SlowForPilotsEntry
+	7,  // 4: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
+	8,  // 5: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	9,  // 6: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
+	10, // 7: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	11, // 8: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3,  // 9: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0,  // 10: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	1,  // 11: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -668,7 +682,7 @@ func file_api_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_overview_proto_rawDesc), len(file_api_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

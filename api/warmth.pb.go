@@ -263,6 +263,7 @@ type TellRequest struct {
 	// the file, so one with no entry here has no selections. For one of evicting, this too is what would then be held.
 	Sparse        []*Sparse   `protobuf:"bytes,13,rep,name=sparse,proto3" json:"sparse,omitempty"`
 	Measured      []*Measured `protobuf:"bytes,14,rep,name=measured,proto3" json:"measured,omitempty"` // of the selections whose ranges were worked out since the last request
+	Aside         bool        `protobuf:"varint,30,opt,name=aside,proto3" json:"aside,omitempty"`      // with nothing else, and the last seq again: another cache is to have its files, if one is there
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,6 +394,13 @@ func (x *TellRequest) GetMeasured() []*Measured {
 		return x.Measured
 	}
 	return nil
+}
+
+func (x *TellRequest) GetAside() bool {
+	if x != nil {
+		return x.Aside
+	}
+	return false
 }
 
 // Sparse is what a cache has of a file beyond its whole 64ths.
@@ -802,6 +810,7 @@ type TellResponse struct {
 	NeedSnapshot bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"` // nothing in the request was taken or allowed
 	// Those of evicting that must stay, as when a bound job reads them. Their parts were not taken, and must be told again.
 	Retained      []uint64 `protobuf:"varint,2,rep,packed,name=retained,json=spared,proto3" json:"retained,omitempty"`
+	Replaced      bool     `protobuf:"varint,30,opt,name=replaced,proto3" json:"replaced,omitempty"`                      // answers aside: it counts as down until its next snapshot
 	RelayToken    string   `protobuf:"bytes,10,opt,name=relay_token,json=relayToken,proto3" json:"relay_token,omitempty"` // with which the cache may call Handouts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -849,6 +858,13 @@ func (x *TellResponse) GetRetained() []uint64 {
 		return x.Retained
 	}
 	return nil
+}
+
+func (x *TellResponse) GetReplaced() bool {
+	if x != nil {
+		return x.Replaced
+	}
+	return false
 }
 
 func (x *TellResponse) GetRelayToken() string {
@@ -1174,7 +1190,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x1f\n" +
 	"\vrelay_token\x18\x02 \x01(\tR\n" +
 	"relayToken\x12\x18\n" +
-	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\xe7\x03\n" +
+	"\bas_of_ms\x18\x03 \x01(\x03R\x06asOfMs\"\xfd\x03\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -1190,7 +1206,8 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\adelayed\x18\v \x03(\x04R\adelayed\x12.\n" +
 	"\afailing\x18\f \x03(\v2\x14.tess.v1.UnavailableR\afailing\x12'\n" +
 	"\x06sparse\x18\r \x03(\v2\x0f.tess.v1.SparseR\x06sparse\x12-\n" +
-	"\bmeasured\x18\x0e \x03(\v2\x11.tess.v1.MeasuredR\bmeasured\"R\n" +
+	"\bmeasured\x18\x0e \x03(\v2\x11.tess.v1.MeasuredR\bmeasured\x12\x14\n" +
+	"\x05aside\x18\x1e \x01(\bR\x05aside\"R\n" +
 	"\x06Sparse\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1e\n" +
 	"\n" +
@@ -1232,10 +1249,11 @@ const file_api_warmth_proto_rawDesc = "" +
 	"serve_load\x18\x15 \x01(\x01R\tserveLoad\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"n\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x8a\x01\n" +
 	"\fTellResponse\x12#\n" +
 	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x18\n" +
-	"\bretained\x18\x02 \x03(\x04R\x06spared\x12\x1f\n" +
+	"\bretained\x18\x02 \x03(\x04R\x06spared\x12\x1a\n" +
+	"\breplaced\x18\x1e \x01(\bR\breplaced\x12\x1f\n" +
 	"\vrelay_token\x18\n" +
 	" \x01(\tR\n" +
 	"relayToken\"u\n" +
