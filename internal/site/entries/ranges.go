@@ -13,6 +13,9 @@ type Division struct {
 	Steps   int
 	// PerRun, if set, is the size of every range but the last.
 	PerRun int64
+	// LeftOut is how many more entries the file has, if these are a sample. First then counts only those of the sample.
+	LeftOut int64
+	phase   float64 // from 0 up to 1: where the sample's stretches lie
 }
 
 // Ranges is into how many the entries can be cut. With PerRun, it must not be more than Steps.
@@ -34,6 +37,7 @@ func (d Division) Runs(first, end int) bool {
 // Reach returns where a run that starts at a step should end, at most at limit, to cover about want entries.
 // It leaves no short run for last: a tenth more is taken on, and more than that is shared by two runs.
 func (d Division) Reach(step, limit int, want int64) int {
+	limit = min(limit, d.windowEnd(step))
 	from := d.First(step)
 	left := d.First(limit) - from
 	switch {

@@ -17,14 +17,18 @@ type Run struct {
 	Took    time.Duration
 	// Warming is set if the time includes work that later runs will be spared, as with a program that stays up.
 	Warming bool
+	Output  int64 // bytes
 }
 
 // Sizer learns how many entries a program gets through in a given time. The zero value knows nothing.
 type Sizer struct {
 	// Slow is set once a run over all of a small range had to be given up.
 	Slow bool
+	// Since is when the first run was sized.
+	Since time.Time
 
 	least, last Run
+	warming     Run           // the latest
 	start       time.Duration // what a run costs however few its entries; zero until two runs differ enough to tell
 }
 
@@ -35,7 +39,7 @@ func (s *Sizer) Observe(r Run) {
 	}
 	r.Took = max(r.Took, time.Microsecond)
 	if r.Warming {
-		s.last = cmp.Or(s.last, r)
+		s.last, s.warming = cmp.Or(s.last, r), r
 		return
 	}
 	if few, many := order(s.least, r); few.Entries > 0 && many.Entries >= 2*few.Entries {
@@ -78,4 +82,27 @@ func (s *Sizer) Want(interval time.Duration, entries int64) int64 {
 		want = min(want, float64(s.last.Entries/2)) // different enough to show the start
 	}
 	return int64(min(max(want, 1), rootfile.MaxEntries))
+}
+
+// WantEarly bounds the next run of a task whose results are watched as they come, and that began here so long ago.
+// Runs last a second at first and then a third of that time, unless their start or their outputs would cost much.
+func (s *Sizer) WantEarly(age time.Duration) int64 {
+	const startShare, perByte = 50, 4 * time.Microsecond
+	if !s.Knows() {
+		return rootfile.MaxEntries
+	}
+	aim := max(time.Second, age/3, startShare*s.start, perByte*time.Duration(min(s.least.Output, s.last.Output)))
+	want := float64(s.last.Entries) * float64(aim) / float64(s.last.Took)
+	if s.last.Warming || s.last == s.least { // its time may be all start
+		want = max(want, 2.5*float64(s.last.Entries))
+	}
+	return int64(min(max(want, 1), rootfile.MaxEntries))
+}
+
+// WarmUp is what starting a program that stays up has cost.
+func (s *Sizer) WarmUp() time.Duration {
+	if !s.Knows() || s.last.Warming {
+		return s.warming.Took
+	}
+	return max(s.warming.Took-s.last.scaled(s.warming.Entries), 0)
 }

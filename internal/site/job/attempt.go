@@ -69,6 +69,7 @@ type Attempt struct {
 	saver    *saves.Saver
 	pace     pace.Job
 	progress saves.Progress
+	pacer    pacer
 
 	counted  plan.Counted
 	resident *stayup.Resident // the program, if it stays up and has been started
@@ -101,6 +102,7 @@ func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 func (a *Attempt) Usage() *api.Usage {
 	u := a.meter.Usage()
 	a.span.Describe(u)
+	u.Entries = a.pacer.Entries()
 	return u
 }
 
@@ -250,6 +252,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	a.span.ResumeAt(a.progress.Next())
 	for _, done := range a.progress.Done {
 		a.fitPart(done.Outputs)
+		a.pacer.Count(done.Entries)
 	}
 	if a.plan.Gathers() && !a.plan.Merges() {
 		return nil // it runs no program

@@ -33,7 +33,12 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 		a.counted = plan.Counted{Division: division, Base: base}
 	}
 	var want int64
-	a.runner.sizers.Use(a.b, func(s *entries.Sizer) { want = s.Want(a.plan.SaveEvery(), a.counted.Entries) })
+	a.runner.sizers.Use(a.b, func(s *entries.Sizer) {
+		want = s.Want(a.plan.SaveEvery(), a.counted.Entries+a.counted.LeftOut)
+		if a.b.GetProgram().GetPreview() && a.b.GetMaySkip() == 0 { // or one bad file would count as many failed steps
+			want = min(want, s.WantEarly(time.Since(s.Since)))
+		}
+	})
 	return base + a.counted.Reach(slice, limit-base, want), nil
 }
 
@@ -45,6 +50,9 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 	})
 	if bad, ok := errors.AsType[rootfile.BadFileError](err); ok {
 		return d, fault.Blame("cannot count the entries of %s (--entries): %v", tree, bad)
+	}
+	if share := a.b.GetProgram().GetSample(); share > 0 {
+		d = d.Sample(share, fmt.Sprint(in.GetFile().GetPath(), " ", in.GetFile().GetSize()))
 	}
 	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {
 		return d, fault.Blame("its %d entries would make more than %d steps: --entries-per-step must be at least %d", d.Entries, steps, (d.Entries-1)/int64(steps)+1)
@@ -83,7 +91,8 @@ func (a *Attempt) runAllOr(ctx context.Context, step, end, limit int) (int, []ou
 // mayBeQuick reports whether some steps of one input are few bytes, of a program of which nothing is known.
 // A task that leaves out what fails would lose them all.
 func (a *Attempt) mayBeQuick(step, end int) (unknown bool) {
-	if !a.counted.Covers(step) || a.counted.PerRun > 0 || a.b.GetMaySkip() > 0 || a.plan.SaveEvery() < wholeShare*a.runner.cfg.StartTime {
+	if !a.counted.Covers(step) || a.counted.PerRun > 0 || a.counted.LeftOut > 0 || a.b.GetProgram().GetPreview() ||
+		a.b.GetMaySkip() > 0 || a.plan.SaveEvery() < wholeShare*a.runner.cfg.StartTime {
 		return false
 	}
 	input, _ := a.plan.Inputs(step)
@@ -105,7 +114,7 @@ func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]outputs.File
 	if err != nil {
 		return nil, fmt.Errorf("entries %d to %d: %w", first, last, err)
 	}
-	run.Took = time.Since(start)
+	run.Took, run.Output = time.Since(start), outputs.SizeOf(files)
 	a.runner.sizers.Use(a.b, func(s *entries.Sizer) { s.Observe(run) })
 	return files, nil
 }

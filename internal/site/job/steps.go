@@ -32,6 +32,7 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 			return err
 		}
 		a.finish(done)
+		a.pacer.ran(a, step, done, took.Seconds())
 		// A piece's last step is saved by its part.
 		if end, _ := a.span.Limit(); done.End < end || a.plan.Merges() && !a.leavesPart() {
 			a.save()
@@ -50,7 +51,8 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 	done.End = a.span.Claim(max(end, step+1))
 	if err == nil {
 		done.End, done.Outputs, err = a.runAllOr(ctx, step, done.End, limit)
-		done.Idle = new(a.counted.Idle(step, done.End))
+		first, last := a.counted.Between(step, done.End)
+		done.Idle, done.Entries, done.Of = new(a.counted.Idle(step, done.End)), last-first, a.counted.Entries+a.counted.LeftOut
 	}
 	if err == nil && a.counted.IsPart(step, done.End) {
 		done.Copied, err = a.copiedTrees(ctx, step, done.Outputs)

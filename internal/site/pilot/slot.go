@@ -201,7 +201,7 @@ func (s *slot) describe(req *api.SyncRequest) {
 		held.ResultBytes, held.UnsentBytes = s.result.Parcel.Size, s.result.Unsent()
 	}
 	if time.Since(s.began) >= s.brief || s.trimmedTo > 0 {
-		held.Usage = s.attempt.Usage()
+		held.Pace, held.Usage = s.attempt.Pace(), s.attempt.Usage()
 		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil
 	}
 	req.Held = append(req.Held, held)

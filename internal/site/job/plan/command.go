@@ -24,13 +24,9 @@ type Plan struct {
 
 // New reads a binding.
 func New(b *api.Binding) Plan {
-	sizes := make([]int64, len(b.GetInputs()))
-	for i, in := range b.GetInputs() {
-		sizes[i] = in.GetFile().GetSize()
-	}
 	return Plan{
 		b: b, Words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
-		Listed: api.StepsOf(b.GetProgram(), b.GetArgs(), sizes), base: int(b.GetPiece().GetFirstInputStep()),
+		Listed: api.StepsOf(b.GetProgram(), b.GetArgs(), inputSizes(b)), base: int(b.GetPiece().GetFirstInputStep()),
 	}
 }
 

@@ -3,6 +3,7 @@ package plan
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/entries"
@@ -23,7 +24,7 @@ func (c Counted) Between(step, end int) (first, last int64) {
 	if !c.Covers(step) {
 		return 0, 0
 	}
-	return c.First(step - c.Base), c.First(end - c.Base)
+	return c.Range(step-c.Base, end-c.Base)
 }
 
 // Idle reports whether the steps from step up to end leave the program nothing to do.
@@ -53,7 +54,7 @@ func (s *Sizers) Use(b *api.Binding, f func(*entries.Sizer)) {
 	if s.new[key] == nil {
 		sizer := s.old[key]
 		if sizer == nil {
-			sizer = &entries.Sizer{}
+			sizer = &entries.Sizer{Since: time.Now()}
 		}
 		if s.new == nil || len(s.new) == kept {
 			s.new, s.old = map[string]*entries.Sizer{}, s.new
@@ -66,5 +67,5 @@ func (s *Sizers) Use(b *api.Binding, f func(*entries.Sizer)) {
 // IsPart reports whether the steps from step up to end have some of the input's entries, and not all.
 func (c Counted) IsPart(step, end int) bool {
 	first, last := c.Between(step, end)
-	return first < last && last-first < c.Entries
+	return first < last && last-first < c.Entries+c.LeftOut
 }

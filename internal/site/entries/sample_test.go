@@ -1,0 +1,79 @@
+package entries
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		all, share := rapid.Int64Range(0, 20_000).Draw(t, "entries"), rapid.Float64Range(0.001, 1).Draw(t, "share")
+		d := Division{Entries: all, Steps: 100, PerRun: rapid.SampledFrom([]int64{0, 0, 200}).Draw(t, "fixed")}.Sample(share, rapid.String().Draw(t, "name"))
+		take := func(cut func(step int) (limit int, want int64)) (taken []int64) {
+			for step := 0; step < d.Steps; {
+				limit, want := cut(step)
+				end := d.Reach(step, limit, want)
+				for first, last := d.Range(step, end); first < last; first++ {
+					if first >= all || len(taken) > 0 && first <= taken[len(taken)-1] || first == 0 && d.LeftOut > 0 {
+						t.Fatalf("step %d takes entry %d", step, first)
+					}
+					taken = append(taken, first)
+				}
+				step = end
+			}
+			return taken
+		}
+		whole := take(func(int) (int, int64) { return d.Steps, all })
+		cut := take(func(step int) (int, int64) {
+			return rapid.IntRange(step+1, d.Steps).Draw(t, "limit"), rapid.Int64Range(0, all).Draw(t, "want")
+		})
+		if !slices.Equal(whole, cut) || math.Abs(float64(len(whole))-share*float64(all)) > 1 {
+			t.Fatalf("%d entries whole, and %d cut", len(whole), len(cut))
+		}
+		if early, _ := slices.BinarySearch(whole, all/2); d.PerRun == 0 && math.Abs(float64(2*early-len(whole))) > float64(len(whole))/5+4 {
+			t.Fatalf("%d of %d are in the file's first half", early, len(whole))
+		}
+	})
+}
+
+func TestASampleOfSmallFilesHasItsShare(t *testing.T) {
+	var taken int64
+	for i := range 10_000 {
+		taken += Division{Entries: 30, Steps: 100}.Sample(0.01, fmt.Sprint(i)).Entries
+	}
+	if taken < 2850 || taken > 3150 {
+		t.Errorf("a hundredth of 300,000 entries is %d", taken)
+	}
+}
+
+func TestEarlyRunsAreShortAndCostLittle(t *testing.T) {
+	const interval, work = 5 * time.Minute, 10 * time.Minute
+	for _, c := range []struct {
+		start               time.Duration
+		output              int64
+		leastRuns, mostRuns int
+	}{
+		{5 * time.Millisecond, 1000, 15, 30},
+		{2 * time.Second, 1000, 4, 12},
+		{5 * time.Millisecond, 50 << 20, 3, 6},
+	} {
+		var s Sizer
+		var age time.Duration
+		d, runs := Division{Entries: 1e6, Steps: 10_000}, 0
+		for step := 0; step < d.Steps; runs++ {
+			end := d.Reach(step, d.Steps, min(s.Want(interval, d.Entries), s.WantEarly(age)))
+			r := Run{Entries: d.First(end) - d.First(step), Output: c.output}
+			r.Took = c.start + work/1e6*time.Duration(r.Entries)
+			s.Observe(r)
+			step, age = end, age+r.Took
+		}
+		if runs < c.leastRuns || runs > c.mostRuns || age > work+work/50+4*c.start {
+			t.Errorf("%+v: %d runs took %s", c, runs, age)
+		}
+	}
+}
