@@ -1,5 +1,7 @@
 package api
 
+import "example.org/tess/api/resource"
+
 // CutLeases is how long a region is expected to work with no leader: four hours by default.
 // Its stock is sized for that, the leader waits so long for its attempts, and its pilots for the leader.
 const CutLeases = 240
@@ -22,4 +24,9 @@ func (s *Stock) Add(task uint64, job uint32) {
 	}
 	last := s.Tasks[len(s.Tasks)-1]
 	last.Jobs = append(last.Jobs, job)
+}
+
+// Takes is what a job with these needs takes of its machine.
+func (n *Needs) Takes() resource.Vector {
+	return n.GetResources().Vector().Max(resource.Vector{Cores: 1})
 }

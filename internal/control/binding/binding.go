@@ -42,7 +42,9 @@ func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *
 // It fails with record.ErrNotFound if the task has been removed.
 //
 // Its capabilities never expire: an attempt may outlast any control outage, and a stale one is fenced by the log.
-func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
+func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) { return b.build(id, false) }
+
+func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	v := b.tasks[id.GetTask()]
 	if v == nil {
 		var err error
@@ -72,6 +74,9 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	settings := b.directory.GetLayout().GetSettings()
 	binding.YieldAfterS = past.YieldAfter(b.directory.Lease().Seconds(), settings.GetMaxWaitS())
 	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id), Owner: binding.GetUser()}
+	if stock {
+		output.Stock, output.WriteObject = true, api.HandoutObjects(id.GetTask(), id.GetJob())
+	}
 	if settings.GetMaxOutputBytes() > 0 {
 		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
 		steps := int64(1)
@@ -81,8 +86,9 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 		output.MaxBytes = max(steps, 1)*settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
 	}
 	binding.OutputCapability = b.keys.Sign(auth.Store, output)
+	// Any output may have to be parked on the caches.
+	binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
-		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
 		binding.Resume = b.resumes(id, piece.Earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
 		if len(binding.Resume) > 0 && v.Progress.GetAttemptFloor() > 0 {
@@ -181,11 +187,12 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
 		told := a.GetUsage().GetSaves() > 0
-		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !run.Untold() {
+		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !run.Untold() || run.LeftNothing() {
 			continue
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
-		if !named[a.GetRegion()] {
+		r.Handout = a.GetId().GetHandout()
+		if !named[a.GetRegion()] || slices.ContainsFunc(earlier, (*queue.Run).Handout) {
 			r.Caches, named[a.GetRegion()] = b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion()), true
 		}
 		resumes = append(resumes, r)

@@ -50,6 +50,8 @@ func (s *step) batch(b *Batch) []Verdict {
 			verdicts[i] = s.trim(op.GetTrim())
 		case op.GetFail() != nil:
 			verdicts[i] = s.fail(op.GetFail())
+		case op.GetAdopt() != nil:
+			stocking{s}.adopt(op.GetAdopt(), b)
 		case op.GetStay() != nil:
 			s.stay(op.GetStay())
 		case op.GetLent() != nil:
@@ -100,7 +102,7 @@ func nextAttempt(p *Progress, h *History) uint32 {
 func (h *History) index(id *api.AttemptID) int {
 	return slices.IndexFunc(h.GetRuns(), func(r *Run) bool {
 		other := r.GetAttempt().GetId()
-		return other.GetAttempt() == id.GetAttempt() && other.GetPiece() == id.GetPiece()
+		return other.GetAttempt() == id.GetAttempt() && other.GetPiece() == id.GetPiece() && other.GetHandout() == id.GetHandout()
 	})
 }
 
@@ -126,7 +128,7 @@ func (h *History) forgetOne(piece uint32, keepUntold bool) {
 		func(int) bool { return true },
 	} {
 		for i, run := range runs {
-			if own(i) && !run.Live() && run.GetAttempt().GetStored() == nil && needless(i) {
+			if own(i) && !run.Live() && !run.Handout() && run.GetAttempt().GetStored() == nil && needless(i) {
 				h.Runs = slices.Delete(runs, i, i+1)
 				return
 			}

@@ -111,7 +111,7 @@ func (s *step) trim(c *Trim) Verdict {
 	run := proto.CloneOf(h.Runs[i])
 	a := run.GetAttempt()
 	was := cmp.Or(a.GetEndStep(), c.GetSteps())
-	if end <= id.GetPiece() || end >= was || h.rivals(id.GetPiece())[0] != i { // in a race only the oldest may
+	if end <= id.GetPiece() || end >= was || h.rivals(id.GetPiece())[0] != i || run.Handout() { // in a race only the oldest may
 		return Stale
 	}
 	outrun(s, t, h, a)

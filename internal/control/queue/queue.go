@@ -131,6 +131,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.archiveUsage(kind.ArchiveUsage)
 	case *Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
+	case *Command_AddStock:
+		stocking{s}.add(kind.AddStock)
 	case *Command_DropCopies:
 		s.counters.DroppedCopies += uint64(len(kind.DropCopies.GetObjects()))
 	case *Command_Export:

@@ -37,22 +37,24 @@ func (h *History) admitsRacer(a *api.Attempt) bool {
 // outrun stops the live attempts that have the same steps as winner, which has finished or is to go on alone.
 // What a racer took over from a save was useful work of the attempt that it raced.
 func outrun(s *step, t *task, h *History, winner *api.Attempt) {
-	number, how := winner.GetId().GetAttempt(), "finished first"
+	for _, i := range h.rivals(winner.GetId().GetPiece()) {
+		if h.Runs[i].GetAttempt().GetId().Key() != winner.GetId().Key() {
+			lose(s, t, h, i, winner)
+		}
+	}
+}
+
+func lose(s *step, t *task, h *History, i int, winner *api.Attempt) {
+	loser, how := h.Runs[i].GetAttempt(), "finished first"
 	if !Finished(winner.GetOutcome()) {
 		how = "went on alone"
 	}
-	for _, i := range h.rivals(winner.GetId().GetPiece()) {
-		loser := h.Runs[i].GetAttempt()
-		if loser.GetId().GetAttempt() == number {
-			continue
-		}
-		used := &api.Usage{WallS: float64(max(s.now-loser.GetStartedMs(), 0)) / 1000}
-		if loser.GetId().GetAttempt() == winner.GetRaces() {
-			used.SavedS = winner.GetUsage().GetSavedS()
-		}
-		reason := fmt.Sprintf("the attempt on %s at %s %s", winner.GetHost(), winner.GetSite(), how)
-		s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_OUTRUN, Reason: reason, Usage: used}).Outlived = true
+	used := &api.Usage{WallS: float64(max(s.now-loser.GetStartedMs(), 0)) / 1000}
+	if loser.GetId().GetAttempt() == winner.GetRaces() {
+		used.SavedS = winner.GetUsage().GetSavedS()
 	}
+	reason := fmt.Sprintf("the attempt on %s at %s %s", winner.GetHost(), winner.GetSite(), how)
+	s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_OUTRUN, Reason: reason, Usage: used}).Outlived = true
 }
 
 // Racer reports whether the attempt was bound beside another. It then makes no saves, whatever its usage says of those that it has loaded.

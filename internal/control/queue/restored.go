@@ -93,6 +93,9 @@ func (s *step) restored(c *Restored) {
 				s.tombstone(prefix)
 			}
 		}
+		if t.progress.GetStocked() {
+			s.DeleteAll(stockKeys(id))
+		}
 		t.progress.AttemptFloor = uint32(jump.from(uint64(max(t.progress.GetAttemptFloor(), highest)), 1))
 		s.touch(t)
 		for _, job := range slices.Sorted(maps.Keys(t.live)) {

@@ -30,6 +30,8 @@ type View struct {
 	plansFrom  uint32 // plans covers jobs from this one to plansLast, unless it is nil
 	plansLast  uint32
 	planned    bool // some plan has been read
+	stock      *StockPage
+	stockPage  uint32
 }
 
 // Read opens a view of a task, open or ended.

@@ -42,6 +42,9 @@ func (s *step) fileVisit(user string, a *api.Attempt) {
 	if id.GetPiece() > 0 {
 		key = key.U32(id.GetPiece())
 	}
+	if id.GetHandout() != 0 {
+		key = key.U64(id.GetHandout())
+	}
 	s.Put(key, visit(user, a))
 }
 

@@ -92,7 +92,7 @@ func (p *Past) spares(r *api.Report) bool {
 
 func (p *Past) attempt(id *api.AttemptID) *api.Attempt {
 	for _, a := range p.Job {
-		if a.GetId().GetAttempt() == id.GetAttempt() && a.GetId().GetPiece() == id.GetPiece() {
+		if a.GetId().GetAttempt() == id.GetAttempt() && a.GetId().GetPiece() == id.GetPiece() && a.GetId().GetHandout() == id.GetHandout() {
 			return a
 		}
 	}

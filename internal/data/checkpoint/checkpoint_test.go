@@ -41,7 +41,7 @@ func (c *testCache) Reserve(bytes int64) error {
 func (c *testCache) Release(bytes int64) { c.reserved.Add(-bytes) }
 
 func (c *testCache) path(id *api.AttemptID, serial uint64, p *parcel.Parcel) string {
-	return (&saveDir{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job, id.Piece}, Version{id.Attempt, serial, p.Hash})
+	return (&saveDir{dir: c.Dir + "/checkpoints"}).path(jobOf(id), Version{id.Attempt, serial, p.Hash})
 }
 
 func (c *testCache) has(id *api.AttemptID, serial uint64, p *parcel.Parcel) bool {

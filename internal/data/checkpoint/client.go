@@ -12,14 +12,20 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 )
 
@@ -40,12 +46,51 @@ type Version struct {
 	Hash    parcel.Hash `json:"hash"`
 }
 
-// jobPath names the saves of a whole job, or of one piece.
+// jobPath names the saves of a whole job, of one piece, or of one handout.
 func jobPath(id *api.AttemptID) string {
 	if id.GetPiece() > 0 {
 		return fmt.Sprintf("%s%d/%d-%d", routePrefix, id.GetTask(), id.GetJob(), id.GetPiece())
 	}
-	return fmt.Sprintf("%s%d/%d", routePrefix, id.GetTask(), id.GetJob())
+	return fmt.Sprintf("%s%d/%s", routePrefix, id.GetTask(), jobOf(id).number())
+}
+
+func jobOf(id *api.AttemptID) job {
+	return job{id.GetTask(), id.GetJob(), id.GetPiece(), id.GetHandout()}
+}
+
+func (j job) id() *api.AttemptID {
+	return &api.AttemptID{Task: j.task, Job: j.job, Piece: j.piece, Handout: j.handout}
+}
+
+// number is the job's in a path. That has the handout too, since several may share an attempt's number.
+func (j job) number() string {
+	if j.handout != 0 {
+		return fmt.Sprintf("%d~%d", j.job, j.handout)
+	}
+	return fmt.Sprint(j.job)
+}
+
+// handoutIn returns the handout that a request's path names, or 0.
+func handoutIn(r *http.Request) uint64 {
+	_, text, _ := strings.Cut(r.PathValue("job"), "~")
+	handout, _ := strconv.ParseUint(text, 10, 64)
+	return handout
+}
+
+// addressed returns the attempt that the caller may act as in a request, or nil. Any attempt of a job may read what another has left.
+func addressed(r *http.Request) *api.AttemptID {
+	caller, handout := auth.Caller(r.Context()), handoutIn(r)
+	id := proto.CloneOf(caller.GetAttempt())
+	switch {
+	case id == nil:
+	case caller.GetStock() && handout != 0:
+		id.Handout, id.Attempt = handout, math.MaxUint32
+	case r.Method == http.MethodGet:
+		id.Handout = handout
+	case caller.GetStock():
+		return nil
+	}
+	return id
 }
 
 // compare orders saves from the oldest to the newest.

@@ -23,7 +23,7 @@ func (s *service) dropEnded(ctx context.Context) error {
 		for jobs := range slices.Chunk(sh.heldJobs(), askedAtOnce) {
 			req := &api.EndedRequest{}
 			for _, j := range jobs {
-				req.Jobs = append(req.Jobs, &api.AttemptID{Task: j.task, Job: j.job, Piece: j.piece})
+				req.Jobs = append(req.Jobs, j.id())
 			}
 			call, cancel := context.WithTimeout(ctx, liveness.Patience(s.node.Directory().Lease()))
 			resp, err := custody.Ended(call, req)
@@ -32,7 +32,7 @@ func (s *service) dropEnded(ctx context.Context) error {
 				return err
 			}
 			for _, id := range resp.GetJobs() {
-				sh.discard(job{id.GetTask(), id.GetJob(), id.GetPiece()}, math.MaxUint32)
+				sh.discard(jobOf(id), math.MaxUint32)
 			}
 		}
 	}

@@ -233,7 +233,7 @@ func TestSavesThatNobodyRenewsGiveWayOldestFirst(t *testing.T) {
 			t.Fatalf("job %d: %v, with %d bytes used", n, err, v.usedBytes())
 		}
 	}
-	if len(v.versions(job{1, 0, 0})) > 0 || len(v.versions(job{1, 40, 0})) == 0 {
+	if len(v.versions(job{task: 1, job: 0})) > 0 || len(v.versions(job{task: 1, job: 40})) == 0 {
 		t.Error("the wrong saves went")
 	}
 	v.expire(time.Now())

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,7 +43,7 @@ func (s *service) shelves() []shelf {
 }
 
 func (sh shelf) handedPath(v saved) string {
-	return fmt.Sprintf("%s%s/%d/%d/%d/%d/%d/%s", handedPrefix, sh.name, v.task, v.job.job, v.piece, v.Attempt, v.Serial, v.Hash)
+	return fmt.Sprintf("%s%s/%d/%s/%d/%d/%d/%s", handedPrefix, sh.name, v.task, v.number(), v.piece, v.Attempt, v.Serial, v.Hash)
 }
 
 // report lets the leader hold up the retirement or replacement of a server while progress could be lost with it.
@@ -162,7 +163,7 @@ func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh 
 func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers []*api.Node, least, enough int, sh shelf, v saved) error {
 	patience, holders, failures := liveness.Patience(s.node.Directory().Lease()), 0, []error(nil)
 	var lacking []liveness.Request
-	for _, n := range client.Prefer(rank(sh.filedUnder(&api.AttemptID{Task: v.task, Job: v.job.job, Piece: v.piece}), servers), patience) {
+	for _, n := range client.Prefer(rank(sh.filedUnder(v.id()), servers), patience) {
 		req := liveness.Request{Method: http.MethodGet, Address: n.GetAddress(), Name: n.GetName(), Path: sh.handedPath(v), Token: s.node.Token(auth.Data)}
 		switch _, err := client.Fetch(ctx, req, patience); {
 		case err == nil:
@@ -232,8 +233,9 @@ func (s *service) takeHandovers() {
 }
 
 func (s *service) takeHandover(w http.ResponseWriter, r *http.Request, sh shelf) {
-	var j job
-	if _, err := fmt.Sscan(r.PathValue("task")+" "+r.PathValue("job")+" "+r.PathValue("piece"), &j.task, &j.job, &j.piece); err != nil {
+	j := job{handout: handoutIn(r)}
+	number, _, _ := strings.Cut(r.PathValue("job"), "~")
+	if _, err := fmt.Sscan(r.PathValue("task")+" "+number+" "+r.PathValue("piece"), &j.task, &j.job, &j.piece); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}

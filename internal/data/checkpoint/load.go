@@ -55,6 +55,20 @@ type loader struct {
 // Load unpacks the newest whole checkpoint of the attempts in resume, which has the newest first, into dir,
 // which it empties first. With ErrNone it leaves dir empty. With ErrOutOfReach the job must not start here.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
+	for {
+		from, n := jobOf(id), 0
+		for ; n < len(resume) && resume[n].GetHandout() == resume[0].GetHandout(); n++ {
+			from.handout = resume[n].GetHandout()
+		}
+		loaded, err := c.load(ctx, capability, from.id(), resume[:n], dir)
+		if resume = resume[n:]; len(resume) == 0 || !errors.Is(err, ErrNone) {
+			return loaded, err
+		}
+	}
+}
+
+// load is Load for attempts whose saves are filed together, under id.
+func (c *Client) load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
 	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}, unreached: map[offer]bool{}, broken: map[offer]bool{}}
 	var failures []error
 	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {

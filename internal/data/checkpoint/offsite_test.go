@@ -86,7 +86,7 @@ func TestADamagedSaveSpoilsNoOtherOfItsBatch(t *testing.T) {
 	var batch []saved
 	for n := range uint32(4) {
 		r.check(keep(t, c.saveDir, n, 1, state(attempt(n, 1), 1)))
-		s, _ := c.saveDir.best(job{1, n, 0})
+		s, _ := c.saveDir.best(job{task: 1, job: n})
 		batch = append(batch, s)
 	}
 	parceltest.Flip(t, c.saveDir.dir, state(attempt(0, 1), 1)["state"])
@@ -109,7 +109,7 @@ func keep(t *testing.T, v *saveDir, n uint32, serial uint64, files parceltest.Fi
 	if _, err := io.CopyN(io.Discard, body, int64(len(p.Head()))); err != nil {
 		return err
 	}
-	return v.put(job{1, n, 0}, Version{1, serial, p.Hash}, p.Manifest, body, time.Now())
+	return v.put(job{task: 1, job: n}, Version{1, serial, p.Hash}, p.Manifest, body, time.Now())
 }
 
 func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
@@ -124,7 +124,7 @@ func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
 	copied, sent := make([]int, 20), int64(0)
 	for turn := range int64(turns) {
 		for n := range uint32(20) {
-			c.note(job{1, n, 0})
+			c.note(job{task: 1, job: n})
 		}
 		var batch int64
 		for _, s := range c.due(allowance) {

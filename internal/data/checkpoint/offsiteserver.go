@@ -78,7 +78,7 @@ func (s *OffsiteServer) keepBatch(batch io.Reader) error {
 		body := io.LimitReader(batch, l.Size)
 		m, err := parcel.ReadManifest(body, l.Hash)
 		if err == nil {
-			err = s.copies.put(job{l.Task, l.Job, l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
+			err = s.copies.put(job{task: l.Task, job: l.Job, piece: l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
 		}
 		if err != nil && !errors.Is(err, parcel.ErrCorrupt) && !errors.Is(err, errPastLimit) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err

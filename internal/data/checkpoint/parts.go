@@ -32,7 +32,7 @@ const (
 var ErrLost = errors.New("no cache has it")
 
 func partsPath(id *api.AttemptID) string {
-	return fmt.Sprintf("%s%d/%d", partsPrefix, id.GetTask(), id.GetJob())
+	return fmt.Sprintf("%s%d/%s", partsPrefix, id.GetTask(), jobOf(id).number())
 }
 
 func partPath(id *api.AttemptID, piece, attempt uint32, hash parcel.Hash) string {

@@ -29,7 +29,7 @@ func (s *service) serveParts() {
 		"PUT " + partRoute: s.putPart, "GET " + partRoute: s.getPart, "DELETE " + partsRoute: s.discardParts,
 	} {
 		s.node.Handle(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			id := auth.Caller(r.Context()).GetAttempt()
+			id := addressed(r)
 			if id == nil || partsPrefix+r.PathValue("task")+"/"+r.PathValue("job") != partsPath(id) {
 				http.Error(w, "the capability is not for this job's parts", http.StatusForbidden)
 				return
@@ -43,7 +43,7 @@ func (s *service) serveParts() {
 func parsePart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) (j job, v Version, ok bool) {
 	piece, err1 := strconv.ParseUint(r.PathValue("piece"), 10, 32)
 	attempt, err2 := strconv.ParseUint(r.PathValue("attempt"), 10, 32)
-	j, v = job{id.GetTask(), id.GetJob(), uint32(piece)}, Version{Attempt: uint32(attempt)}
+	j, v = job{id.GetTask(), id.GetJob(), uint32(piece), id.GetHandout()}, Version{Attempt: uint32(attempt)}
 	err := errors.Join(err1, err2, v.Hash.UnmarshalText([]byte(r.PathValue("hash"))))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -72,7 +72,7 @@ func (s *service) getPart(w http.ResponseWriter, r *http.Request, id *api.Attemp
 func (s *service) discardParts(_ http.ResponseWriter, r *http.Request, id *api.AttemptID) {
 	for _, text := range r.URL.Query()["piece"] {
 		if piece, err := strconv.ParseUint(text, 10, 32); err == nil {
-			s.parts.discard(job{id.GetTask(), id.GetJob(), uint32(piece)}, math.MaxUint32)
+			s.parts.discard(job{id.GetTask(), id.GetJob(), uint32(piece), id.GetHandout()}, math.MaxUint32)
 		}
 	}
 }

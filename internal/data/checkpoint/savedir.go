@@ -18,9 +18,10 @@ import (
 )
 
 const (
-	// A file is named for its task, job, attempt, serial and hash. That of any piece but the first starts with piecePrefix.
-	nameFormat  = "v1-%d-%d-%d-%d-%s"
-	piecePrefix = "piece%d-"
+	// A file is named for its task, job, attempt, serial and hash. That of any piece but the first starts with piecePrefix, and a handout's with handoutPrefix.
+	nameFormat    = "v1-%d-%d-%d-%d-%s"
+	piecePrefix   = "piece%d-"
+	handoutPrefix = "handout%d-"
 	// A job keeps the newest save of this many attempts: the live ones, two in a race, and the one before.
 	keptAttempts = 3
 	// mostJobs bounds the memory and the files that tiny saves take.
@@ -38,10 +39,11 @@ type Room interface {
 	Release(bytes int64)
 }
 
-// job is a whole job, or one piece of it.
+// job is a whole job, one piece of it, or one handout.
 type job struct {
 	task       uint64
 	job, piece uint32
+	handout    uint64
 }
 
 type saved struct {
@@ -96,6 +98,10 @@ func (v *saveDir) scan(began time.Time) error {
 		if badName != nil {
 			_, badName = fmt.Sscanf(e.Name(), nameFormat, fields[1:]...)
 		}
+		if badName != nil {
+			fields[0] = &s.handout
+			_, badName = fmt.Sscanf(e.Name(), handoutPrefix+nameFormat, fields...)
+		}
 		info, gone := e.Info()
 		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
 			if node.CopyForm.MatchString("checkpoints/" + e.Name()) { // unfinished, or of another format
@@ -124,6 +130,9 @@ func (v *saveDir) path(j job, version Version) string {
 	name := fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash)
 	if j.piece > 0 {
 		name = fmt.Sprintf(piecePrefix, j.piece) + name
+	}
+	if j.handout != 0 {
+		name = fmt.Sprintf(handoutPrefix, j.handout) + name
 	}
 	return filepath.Join(v.dir, name)
 }

@@ -127,7 +127,11 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
-	s.offsite = s.uploader.note
+	s.offsite = func(j job) {
+		if j.handout == 0 { // a label has no room for one
+			s.uploader.note(j)
+		}
+	}
 	return s, nil
 }
 
@@ -143,13 +147,13 @@ func (s *Server) Run(ctx context.Context) error {
 // handle lets a capability reach only its own job, and passes on its attempt number.
 func (s *service) handle(pattern string, h func(http.ResponseWriter, *http.Request, job, uint32)) {
 	s.node.Handle(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		id := auth.Caller(r.Context()).GetAttempt()
+		id := addressed(r)
 		if id == nil || routePrefix+r.PathValue("task")+"/"+r.PathValue("job") != jobPath(id) {
 			http.Error(w, "the capability is not for this job's checkpoints", http.StatusForbidden)
 			return
 		}
 		<-s.opened
-		h(w, r, job{id.GetTask(), id.GetJob(), id.GetPiece()}, id.GetAttempt())
+		h(w, r, jobOf(id), id.GetAttempt())
 	}), auth.Data, api.Role_ROLE_CAPABILITY)
 }
 

@@ -67,6 +67,20 @@ func New(sources []Source, note []byte) (*Parcel, error) {
 	return p, nil
 }
 
+// From returns the parcel that lies elsewhere, and that open reads from an offset on. Whoever receives it checks the bytes.
+func (m *Manifest) From(open func(offset int64) (io.ReadCloser, error)) *Parcel {
+	p := &Parcel{Manifest: m}
+	for _, f := range m.Files {
+		p.sources = append(p.sources, Source{Name: f.Name, Open: func() (io.ReadCloser, error) {
+			if f.Size == 0 {
+				return io.NopCloser(bytes.NewReader(nil)), nil
+			}
+			return open(f.Offset)
+		}})
+	}
+	return p
+}
+
 // scan hashes a source and returns up to room bytes from its start.
 func scan(s Source, hasher *blake3.Hasher, room int64) (File, []byte, error) {
 	file := File{Name: s.Name, Executable: s.Executable}

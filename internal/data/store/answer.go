@@ -83,7 +83,8 @@ func requested(r *http.Request, write bool) (packs.ID, error) {
 func allowed(r *http.Request, object string, write bool) error {
 	caller := auth.Caller(r.Context())
 	readable := caller.GetReadPrefix() != "" && strings.HasPrefix(object, caller.GetReadPrefix())
-	if caller.GetRole() == api.Role_ROLE_STORE || caller.GetWriteObject() == object || !write && readable {
+	own := caller.GetWriteObject() == object || caller.GetStock() && strings.HasPrefix(object, caller.GetWriteObject())
+	if caller.GetRole() == api.Role_ROLE_STORE || own || !write && readable {
 		return nil
 	}
 	return refuse(http.StatusForbidden, "the capability is not for object %q", object)

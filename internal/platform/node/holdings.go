@@ -19,7 +19,7 @@ const gridFile = "grid"
 
 // CopyForm matches the path in its folder of each copy that an origin or a cache writes.
 var CopyForm = regexp.MustCompile(`^(trees/[0-9a-f]{3}/[0-9a-f]{29,}|(trees/new|spool)/\d+|` +
-	`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints(-parts)?/(arriving|(piece\d+-)?v\d+)-\d[^/]*)$`)
+	`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints(-parts)?/(arriving|((piece|handout)\d+-)?v\d+)-\d[^/]*)$`)
 
 // ErrForeign says that a folder has files where a server keeps its copies, and no server wrote them.
 var ErrForeign = errors.New("tess did not write")
