@@ -1892,16 +1892,20 @@ type Binding struct {
 	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
 	Software             *Shown                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`
-	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                      // unset if it runs the whole job
-	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                     // how many the job, or this piece, has used
-	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                  // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
-	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                              // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
-	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`      // it has been moved off a pilot that reached no store, so it starts only once one answers
-	StagedColumns        *Selection             `protobuf:"bytes,80,opt,name=staged_columns,json=stagedColumns,proto3" json:"staged_columns,omitempty"` // if set, a Lesson is wanted. It may be empty.
-	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`   // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
-	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                        // set if it is bound beside another attempt of the same steps
-	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
-	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                     // set for every attempt of a task with --reuse
+	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                                                          // unset if it runs the whole job
+	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                                                         // how many the job, or this piece, has used
+	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                      // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
+	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                                                                  // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
+	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`                                          // it has been moved off a pilot that reached no store, so it starts only once one answers
+	StagedColumns        *Selection             `protobuf:"bytes,80,opt,name=staged_columns,json=stagedColumns,proto3" json:"staged_columns,omitempty"`                                     // if set, a Lesson is wanted. It may be empty.
+	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`                                       // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
+	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                                                            // set if it is bound beside another attempt of the same steps
+	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                                                    // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
+	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                                                         // set for every attempt of a task with --reuse
+	Meta                 map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of its dataset; each fills {meta.KEY}
+	Seeds                *Seeds                 `protobuf:"bytes,301,opt,name=seeds,proto3" json:"seeds,omitempty"`                                                                         // unset unless its task uses them
+	With                 []*NamedInputs         `protobuf:"bytes,302,rep,name=with,proto3" json:"with,omitempty"`                                                                           // for every step, as whole files. A merge of pieces has none.
+	Friends              []*NamedInputs         `protobuf:"bytes,303,rep,name=friends,proto3" json:"friends,omitempty"`                                                                     // each has one file for each of inputs
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -2100,6 +2104,34 @@ func (x *Binding) GetGiveWay() float64 {
 func (x *Binding) GetReuse() *Reuse {
 	if x != nil {
 		return x.Reuse
+	}
+	return nil
+}
+
+func (x *Binding) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *Binding) GetSeeds() *Seeds {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Binding) GetWith() []*NamedInputs {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *Binding) GetFriends() []*NamedInputs {
+	if x != nil {
+		return x.Friends
 	}
 	return nil
 }
@@ -2362,6 +2394,112 @@ func (x *SameSteps) GetFrom() uint32 {
 	return 0
 }
 
+// Seeds gives a job's steps the numbers from first on, which Seeds.Of shuffles by the key.
+type Seeds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	First         uint64                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seeds) Reset() {
+	*x = Seeds{}
+	mi := &file_api_pilot_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seeds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seeds) ProtoMessage() {}
+
+func (x *Seeds) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seeds.ProtoReflect.Descriptor instead.
+func (*Seeds) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Seeds) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Seeds) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+// NamedInputs fill {NAME} in the command.
+type NamedInputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Inputs        []*Input               `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedInputs) Reset() {
+	*x = NamedInputs{}
+	mi := &file_api_pilot_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedInputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedInputs) ProtoMessage() {}
+
+func (x *NamedInputs) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedInputs.ProtoReflect.Descriptor instead.
+func (*NamedInputs) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *NamedInputs) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *NamedInputs) GetInputs() []*Input {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
 // Race tells an attempt to load its job's save and to make none, so that it cannot displace those of the attempt that it races.
 type Race struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2372,7 +2510,7 @@ type Race struct {
 
 func (x *Race) Reset() {
 	*x = Race{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2522,7 @@ func (x *Race) String() string {
 func (*Race) ProtoMessage() {}
 
 func (x *Race) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2535,7 @@ func (x *Race) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Race.ProtoReflect.Descriptor instead.
 func (*Race) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Race) GetFromStep() uint32 {
@@ -2418,7 +2556,7 @@ type Confirmed struct {
 
 func (x *Confirmed) Reset() {
 	*x = Confirmed{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2430,7 +2568,7 @@ func (x *Confirmed) String() string {
 func (*Confirmed) ProtoMessage() {}
 
 func (x *Confirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2443,7 +2581,7 @@ func (x *Confirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
 func (*Confirmed) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Confirmed) GetSteps() []*StepRange {
@@ -2470,7 +2608,7 @@ type StepRange struct {
 
 func (x *StepRange) Reset() {
 	*x = StepRange{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2620,7 @@ func (x *StepRange) String() string {
 func (*StepRange) ProtoMessage() {}
 
 func (x *StepRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2633,7 @@ func (x *StepRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
 func (*StepRange) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StepRange) GetFirst() uint32 {
@@ -2525,7 +2663,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2675,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[23]
+	mi := &file_api_pilot_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2688,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{23}
+	return file_api_pilot_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -2598,7 +2736,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2748,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[24]
+	mi := &file_api_pilot_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2761,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{24}
+	return file_api_pilot_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -2693,7 +2831,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2705,7 +2843,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[25]
+	mi := &file_api_pilot_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2718,7 +2856,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{25}
+	return file_api_pilot_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -2753,7 +2891,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +2903,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[26]
+	mi := &file_api_pilot_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +2916,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{26}
+	return file_api_pilot_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -2805,7 +2943,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +2955,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[27]
+	mi := &file_api_pilot_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +2968,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{27}
+	return file_api_pilot_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -2855,7 +2993,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +3005,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[28]
+	mi := &file_api_pilot_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3018,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{28}
+	return file_api_pilot_proto_rawDescGZIP(), []int{30}
 }
 
 type PullRequest struct {
@@ -2894,7 +3032,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3044,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[29]
+	mi := &file_api_pilot_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3057,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{29}
+	return file_api_pilot_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -2953,7 +3091,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[30]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2965,7 +3103,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[30]
+	mi := &file_api_pilot_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2978,7 +3116,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{30}
+	return file_api_pilot_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -3005,7 +3143,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[31]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3155,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[31]
+	mi := &file_api_pilot_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3168,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{31}
+	return file_api_pilot_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -3060,7 +3198,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3210,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[32]
+	mi := &file_api_pilot_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3223,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{32}
+	return file_api_pilot_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -3121,7 +3259,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3133,7 +3271,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[33]
+	mi := &file_api_pilot_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3146,7 +3284,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{33}
+	return file_api_pilot_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -3346,7 +3484,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
 	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
-	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xd0\a\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xbd\t\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -3372,8 +3510,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
 	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12%\n" +
-	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x1a9\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x12/\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Binding.MetaEntryR\x04meta\x12%\n" +
+	"\x05seeds\x18\xad\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12)\n" +
+	"\x04with\x18\xae\x02 \x03(\v2\x14.tess.v1.NamedInputsR\x04with\x12/\n" +
+	"\afriends\x18\xaf\x02 \x03(\v2\x14.tess.v1.NamedInputsR\afriends\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"N\n" +
 	"\x05Reuse\x12\x1d\n" +
@@ -3397,7 +3542,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tSameSteps\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\rR\x03end\x12\x12\n" +
-	"\x04from\x18\x03 \x01(\rR\x04from\"#\n" +
+	"\x04from\x18\x03 \x01(\rR\x04from\"/\n" +
+	"\x05Seeds\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\x04R\x05first\"I\n" +
+	"\vNamedInputs\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\"#\n" +
 	"\x04Race\x12\x1b\n" +
 	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\"T\n" +
 	"\tConfirmed\x12(\n" +
@@ -3521,7 +3672,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -3548,118 +3699,126 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Offer)(nil),        // 22: tess.v1.Offer
 	(*Reused)(nil),       // 23: tess.v1.Reused
 	(*SameSteps)(nil),    // 24: tess.v1.SameSteps
-	(*Race)(nil),         // 25: tess.v1.Race
-	(*Confirmed)(nil),    // 26: tess.v1.Confirmed
-	(*StepRange)(nil),    // 27: tess.v1.StepRange
-	(*Shown)(nil),        // 28: tess.v1.Shown
-	(*Resume)(nil),       // 29: tess.v1.Resume
-	(*PushRequest)(nil),  // 30: tess.v1.PushRequest
-	(*Hangup)(nil),       // 31: tess.v1.Hangup
-	(*Ask)(nil),          // 32: tess.v1.Ask
-	(*PushResponse)(nil), // 33: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 34: tess.v1.PullRequest
-	(*PullResponse)(nil), // 35: tess.v1.PullResponse
-	(*Answer)(nil),       // 36: tess.v1.Answer
-	(*LineCall)(nil),     // 37: tess.v1.LineCall
-	(*LineReply)(nil),    // 38: tess.v1.LineReply
-	nil,                  // 39: tess.v1.Piece.CachesEntry
-	nil,                  // 40: tess.v1.Binding.LabelsEntry
-	nil,                  // 41: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 42: tess.v1.Resources
-	(*Peeked)(nil),       // 43: tess.v1.Peeked
-	(*AttemptID)(nil),    // 44: tess.v1.AttemptID
-	(*Selection)(nil),    // 45: tess.v1.Selection
-	(*Stored)(nil),       // 46: tess.v1.Stored
-	(*Node)(nil),         // 47: tess.v1.Node
-	(*Directory)(nil),    // 48: tess.v1.Directory
-	(*Peek)(nil),         // 49: tess.v1.Peek
-	(*Program)(nil),      // 50: tess.v1.Program
-	(*Needs)(nil),        // 51: tess.v1.Needs
-	(*Input)(nil),        // 52: tess.v1.Input
-	(*Claims)(nil),       // 53: tess.v1.Claims
+	(*Seeds)(nil),        // 25: tess.v1.Seeds
+	(*NamedInputs)(nil),  // 26: tess.v1.NamedInputs
+	(*Race)(nil),         // 27: tess.v1.Race
+	(*Confirmed)(nil),    // 28: tess.v1.Confirmed
+	(*StepRange)(nil),    // 29: tess.v1.StepRange
+	(*Shown)(nil),        // 30: tess.v1.Shown
+	(*Resume)(nil),       // 31: tess.v1.Resume
+	(*PushRequest)(nil),  // 32: tess.v1.PushRequest
+	(*Hangup)(nil),       // 33: tess.v1.Hangup
+	(*Ask)(nil),          // 34: tess.v1.Ask
+	(*PushResponse)(nil), // 35: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 36: tess.v1.PullRequest
+	(*PullResponse)(nil), // 37: tess.v1.PullResponse
+	(*Answer)(nil),       // 38: tess.v1.Answer
+	(*LineCall)(nil),     // 39: tess.v1.LineCall
+	(*LineReply)(nil),    // 40: tess.v1.LineReply
+	nil,                  // 41: tess.v1.Piece.CachesEntry
+	nil,                  // 42: tess.v1.Binding.LabelsEntry
+	nil,                  // 43: tess.v1.Binding.MetaEntry
+	nil,                  // 44: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 45: tess.v1.Resources
+	(*Peeked)(nil),       // 46: tess.v1.Peeked
+	(*AttemptID)(nil),    // 47: tess.v1.AttemptID
+	(*Selection)(nil),    // 48: tess.v1.Selection
+	(*Stored)(nil),       // 49: tess.v1.Stored
+	(*Node)(nil),         // 50: tess.v1.Node
+	(*Directory)(nil),    // 51: tess.v1.Directory
+	(*Peek)(nil),         // 52: tess.v1.Peek
+	(*Program)(nil),      // 53: tess.v1.Program
+	(*Needs)(nil),        // 54: tess.v1.Needs
+	(*Input)(nil),        // 55: tess.v1.Input
+	(*Claims)(nil),       // 56: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	42, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	45, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	5,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	10, // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	13, // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	43, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	46, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
 	9,  // 6: tess.v1.SyncRequest.lessons:type_name -> tess.v1.Lesson
 	7,  // 7: tess.v1.SyncRequest.local:type_name -> tess.v1.Local
 	13, // 8: tess.v1.Local.entrusted:type_name -> tess.v1.Report
-	42, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
-	44, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
-	45, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
-	44, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	45, // 9: tess.v1.Local.free:type_name -> tess.v1.Resources
+	47, // 10: tess.v1.Lesson.id:type_name -> tess.v1.AttemptID
+	48, // 11: tess.v1.Lesson.columns:type_name -> tess.v1.Selection
+	47, // 12: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	4,  // 13: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	12, // 14: tess.v1.Held.usage:type_name -> tess.v1.Usage
 	11, // 15: tess.v1.Held.pace:type_name -> tess.v1.Pace
 	23, // 16: tess.v1.Usage.reused:type_name -> tess.v1.Reused
-	27, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
-	44, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	29, // 17: tess.v1.Usage.failed_run:type_name -> tess.v1.StepRange
+	47, // 18: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 19: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
 	2,  // 20: tess.v1.Report.cause:type_name -> tess.v1.Cause
-	46, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	49, // 21: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	12, // 22: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 23: tess.v1.Report.parked:type_name -> tess.v1.Parked
 	3,  // 24: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	15, // 25: tess.v1.Report.part:type_name -> tess.v1.Part
 	14, // 26: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	39, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	41, // 27: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	15, // 28: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	47, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	44, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	50, // 29: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	47, // 30: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
 	20, // 31: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	44, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	44, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	44, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	48, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	44, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	49, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	47, // 32: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	47, // 33: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	47, // 34: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	51, // 35: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	47, // 36: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	52, // 37: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
 	18, // 38: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	44, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
+	47, // 39: tess.v1.SyncResponse.kept:type_name -> tess.v1.AttemptID
 	20, // 40: tess.v1.SyncResponse.handouts:type_name -> tess.v1.Binding
-	44, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	50, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
-	51, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	52, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	52, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	29, // 46: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	40, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	52, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
-	28, // 49: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	47, // 41: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	53, // 42: tess.v1.Binding.program:type_name -> tess.v1.Program
+	54, // 43: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	55, // 44: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	55, // 45: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	31, // 46: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	42, // 47: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	55, // 48: tess.v1.Binding.image:type_name -> tess.v1.Input
+	30, // 49: tess.v1.Binding.software:type_name -> tess.v1.Shown
 	16, // 50: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	26, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
-	45, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	25, // 53: tess.v1.Binding.race:type_name -> tess.v1.Race
+	28, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	48, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
+	27, // 53: tess.v1.Binding.race:type_name -> tess.v1.Race
 	21, // 54: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
-	22, // 55: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
-	23, // 56: tess.v1.Offer.work:type_name -> tess.v1.Reused
-	46, // 57: tess.v1.Offer.stored:type_name -> tess.v1.Stored
-	24, // 58: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
-	27, // 59: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	52, // 60: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	41, // 61: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	47, // 62: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	32, // 63: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	31, // 64: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	53, // 65: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 66: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	36, // 67: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	19, // 68: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 69: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	19, // 70: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	17, // 71: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	30, // 72: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	34, // 73: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	33, // 74: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	35, // 75: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	74, // [74:76] is the sub-list for method output_type
-	72, // [72:74] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	43, // 55: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
+	25, // 56: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
+	26, // 57: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
+	26, // 58: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
+	22, // 59: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
+	23, // 60: tess.v1.Offer.work:type_name -> tess.v1.Reused
+	49, // 61: tess.v1.Offer.stored:type_name -> tess.v1.Stored
+	24, // 62: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
+	55, // 63: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
+	29, // 64: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	55, // 65: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	44, // 66: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	50, // 67: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	34, // 68: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	33, // 69: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	56, // 70: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 71: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	38, // 72: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 73: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 74: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 75: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 76: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	32, // 77: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	36, // 78: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	35, // 79: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	37, // 80: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	79, // [79:81] is the sub-list for method output_type
+	77, // [77:79] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -3677,7 +3836,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   37,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

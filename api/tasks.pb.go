@@ -52,7 +52,9 @@ type TaskSpec struct {
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	Priority          int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`                                            // among its user's tasks, highest first, as it was submitted
 	Keeping           *Keeping               `protobuf:"bytes,270,opt,name=keeping,proto3" json:"keeping,omitempty"`
-	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"` // steps that committed jobs have run are not run again
+	Reuse             bool                   `protobuf:"varint,310,opt,name=reuse,proto3" json:"reuse,omitempty"`    // steps that committed jobs have run are not run again
+	With              []*SecondInput         `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`       // every step gets all their files
+	Friends           []*SecondInput         `protobuf:"bytes,301,rep,name=friends,proto3" json:"friends,omitempty"` // a step gets the file of each that pairs with its input
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -269,6 +271,89 @@ func (x *TaskSpec) GetReuse() bool {
 	return false
 }
 
+func (x *TaskSpec) GetWith() []*SecondInput {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetFriends() []*SecondInput {
+	if x != nil {
+		return x.Friends
+	}
+	return nil
+}
+
+// SecondInput has one of dataset and task. Its files fill {NAME} in the command.
+type SecondInput struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Dataset       string                 `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"` // NAME or NAME@VERSION; frozen to the latter
+	Task          uint64                 `protobuf:"varint,3,opt,name=task,proto3" json:"task,omitempty"`      // which must be done before the jobs start
+	Glob          string                 `protobuf:"bytes,4,opt,name=glob,proto3" json:"glob,omitempty"`       // which of the files; empty is all but stdout and stderr
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SecondInput) Reset() {
+	*x = SecondInput{}
+	mi := &file_api_tasks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SecondInput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SecondInput) ProtoMessage() {}
+
+func (x *SecondInput) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SecondInput.ProtoReflect.Descriptor instead.
+func (*SecondInput) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SecondInput) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SecondInput) GetDataset() string {
+	if x != nil {
+		return x.Dataset
+	}
+	return ""
+}
+
+func (x *SecondInput) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *SecondInput) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -279,7 +364,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_api_tasks_proto_msgTypes[1]
+	mi := &file_api_tasks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +376,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[1]
+	mi := &file_api_tasks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +389,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{1}
+	return file_api_tasks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Sweep) GetName() string {
@@ -334,7 +419,7 @@ type JobSpec struct {
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_api_tasks_proto_msgTypes[2]
+	mi := &file_api_tasks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +431,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[2]
+	mi := &file_api_tasks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +444,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{2}
+	return file_api_tasks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *JobSpec) GetInputs() []string {
@@ -410,7 +495,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_api_tasks_proto_msgTypes[3]
+	mi := &file_api_tasks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +507,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[3]
+	mi := &file_api_tasks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +520,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{3}
+	return file_api_tasks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Upload) GetStored() *Stored {
@@ -475,7 +560,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[4]
+	mi := &file_api_tasks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +572,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[4]
+	mi := &file_api_tasks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +585,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{4}
+	return file_api_tasks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReserveRequest) GetSize() int64 {
@@ -521,7 +606,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_api_tasks_proto_msgTypes[5]
+	mi := &file_api_tasks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -533,7 +618,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[5]
+	mi := &file_api_tasks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -546,7 +631,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{5}
+	return file_api_tasks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reservation) GetObject() string {
@@ -579,7 +664,7 @@ type UnreserveRequest struct {
 
 func (x *UnreserveRequest) Reset() {
 	*x = UnreserveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +676,7 @@ func (x *UnreserveRequest) String() string {
 func (*UnreserveRequest) ProtoMessage() {}
 
 func (x *UnreserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +689,7 @@ func (x *UnreserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreserveRequest.ProtoReflect.Descriptor instead.
 func (*UnreserveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{6}
+	return file_api_tasks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnreserveRequest) GetObject() string {
@@ -622,7 +707,7 @@ type UnreserveResponse struct {
 
 func (x *UnreserveResponse) Reset() {
 	*x = UnreserveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +719,7 @@ func (x *UnreserveResponse) String() string {
 func (*UnreserveResponse) ProtoMessage() {}
 
 func (x *UnreserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +732,7 @@ func (x *UnreserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreserveResponse.ProtoReflect.Descriptor instead.
 func (*UnreserveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{7}
+	return file_api_tasks_proto_rawDescGZIP(), []int{8}
 }
 
 type SubmitRequest struct {
@@ -660,7 +745,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +757,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +770,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{8}
+	return file_api_tasks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitRequest) GetKey() string {
@@ -715,7 +800,7 @@ type RecallRequest struct {
 
 func (x *RecallRequest) Reset() {
 	*x = RecallRequest{}
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +812,7 @@ func (x *RecallRequest) String() string {
 func (*RecallRequest) ProtoMessage() {}
 
 func (x *RecallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +825,7 @@ func (x *RecallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
 func (*RecallRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+	return file_api_tasks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecallRequest) GetKey() string {
@@ -786,7 +871,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +883,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +896,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{10}
+	return file_api_tasks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SubmitResponse) GetTask() uint64 {
@@ -874,7 +959,7 @@ type Reusable struct {
 
 func (x *Reusable) Reset() {
 	*x = Reusable{}
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +971,7 @@ func (x *Reusable) String() string {
 func (*Reusable) ProtoMessage() {}
 
 func (x *Reusable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +984,7 @@ func (x *Reusable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reusable.ProtoReflect.Descriptor instead.
 func (*Reusable) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+	return file_api_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Reusable) GetFound() uint64 {
@@ -925,7 +1010,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1022,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1035,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+	return file_api_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PlanRequest) GetSpec() *TaskSpec {
@@ -980,7 +1065,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1077,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1090,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{13}
+	return file_api_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PlanResponse) GetJobs() uint32 {
@@ -1119,7 +1204,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1216,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1229,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{14}
+	return file_api_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeRequest) GetKey() string {
@@ -1285,7 +1370,7 @@ type RehearseRequest struct {
 
 func (x *RehearseRequest) Reset() {
 	*x = RehearseRequest{}
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1382,7 @@ func (x *RehearseRequest) String() string {
 func (*RehearseRequest) ProtoMessage() {}
 
 func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1395,7 @@ func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
 func (*RehearseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{15}
+	return file_api_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RehearseRequest) GetTask() uint64 {
@@ -1353,7 +1438,7 @@ type RehearseResponse struct {
 
 func (x *RehearseResponse) Reset() {
 	*x = RehearseResponse{}
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1450,7 @@ func (x *RehearseResponse) String() string {
 func (*RehearseResponse) ProtoMessage() {}
 
 func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1463,7 @@ func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
 func (*RehearseResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{16}
+	return file_api_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RehearseResponse) GetBinding() *Binding {
@@ -1419,7 +1504,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1516,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1529,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{17}
+	return file_api_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatusRequest) GetTask() uint64 {
@@ -1494,7 +1579,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1591,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1604,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{18}
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -1711,7 +1796,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1808,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1821,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -1777,7 +1862,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1874,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1887,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -1835,7 +1920,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1932,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1945,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -1917,7 +2002,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1929,7 +2014,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1942,7 +2027,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -1983,16 +2068,17 @@ type Job struct {
 	Attempts      []*Attempt             `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"` // oldest first; a committed job has exactly one that succeeded
 	Labels        map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Args          []string               `protobuf:"bytes,8,rep,name=args,proto3" json:"args,omitempty"`
-	Intermediate  bool                   `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"` // an inner job of a merge, whose output `get` leaves out
-	Removed       bool                   `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`          // its owner has removed its outputs
-	Skipped       []*Omission            `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"`           // steps that it committed without
+	Intermediate  bool                   `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"`                                                            // an inner job of a merge, whose output `get` leaves out
+	Removed       bool                   `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`                                                                     // its owner has removed its outputs
+	Skipped       []*Omission            `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"`                                                                      // steps that it committed without
+	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of its dataset
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2004,7 +2090,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2017,7 +2103,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -2097,6 +2183,13 @@ func (x *Job) GetSkipped() []*Omission {
 	return nil
 }
 
+func (x *Job) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2123,7 +2216,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2228,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2241,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -2287,7 +2380,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2392,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2405,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -2343,7 +2436,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +2448,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +2461,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -2426,7 +2519,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2531,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2544,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2498,7 +2591,7 @@ type EqualInputs struct {
 
 func (x *EqualInputs) Reset() {
 	*x = EqualInputs{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2510,7 +2603,7 @@ func (x *EqualInputs) String() string {
 func (*EqualInputs) ProtoMessage() {}
 
 func (x *EqualInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2523,7 +2616,7 @@ func (x *EqualInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
 func (*EqualInputs) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EqualInputs) GetTask() uint64 {
@@ -2595,7 +2688,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2607,7 +2700,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2713,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2707,7 +2800,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +2812,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +2825,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2780,7 +2873,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2792,7 +2885,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2805,7 +2898,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2831,7 +2924,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2936,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +2949,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2887,7 +2980,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2992,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3005,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -3018,7 +3111,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3123,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3136,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -3085,7 +3178,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3097,7 +3190,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3110,7 +3203,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -3143,7 +3236,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3248,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3261,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -3194,7 +3287,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3206,7 +3299,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3219,7 +3312,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UsageRow) GetName() string {
@@ -3283,7 +3376,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3388,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3401,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3349,7 +3442,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3361,7 +3454,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3374,7 +3467,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3404,7 +3497,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3416,7 +3509,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3429,7 +3522,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Visit) GetUser() string {
@@ -3484,19 +3577,20 @@ type AddDatasetRequest struct {
 	SkipEmptyFolders bool                   `protobuf:"varint,11,opt,name=skip_empty_folders,json=skipEmptyFolders,proto3" json:"skip_empty_folders,omitempty"` // the empty folders below the paths are known to be unused
 	// Further names of the dataset's files, which are found by name and are not counted. They go beside `files`,
 	// before the last request ends, or are the paths of members of `upload`.
-	Aliases       []*File  `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
-	ExpectFiles   uint64   `protobuf:"varint,13,opt,name=expect_files,json=expectFiles,proto3" json:"expect_files,omitempty"`    // if set, the last request is refused unless the dataset would have just so many
-	Group         string   `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                                    // one of the caller's, to own this version and later ones; if empty, that of the version before
-	FromTasks     []uint64 `protobuf:"varint,31,rep,packed,name=from_tasks,json=fromTasks,proto3" json:"from_tasks,omitempty"`   // complete tasks; the outputs of several are named TASK.JOB/NAME
-	Extends       uint32   `protobuf:"varint,32,opt,name=extends,proto3" json:"extends,omitempty"`                               // with from_tasks: keep the files of this version, which must still be the newest
-	AllowOverlap  bool     `protobuf:"varint,33,opt,name=allow_overlap,json=allowOverlap,proto3" json:"allow_overlap,omitempty"` // though two of the tasks have read the same file
+	Aliases       []*File           `protobuf:"bytes,12,rep,name=aliases,proto3" json:"aliases,omitempty"`
+	ExpectFiles   uint64            `protobuf:"varint,13,opt,name=expect_files,json=expectFiles,proto3" json:"expect_files,omitempty"`                                          // if set, the last request is refused unless the dataset would have just so many
+	Group         string            `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                                                                          // one of the caller's, to own this version and later ones; if empty, that of the version before
+	FromTasks     []uint64          `protobuf:"varint,31,rep,packed,name=from_tasks,json=fromTasks,proto3" json:"from_tasks,omitempty"`                                         // complete tasks; the outputs of several are named TASK.JOB/NAME
+	Extends       uint32            `protobuf:"varint,32,opt,name=extends,proto3" json:"extends,omitempty"`                                                                     // with from_tasks: keep the files of this version, which must still be the newest
+	AllowOverlap  bool              `protobuf:"varint,33,opt,name=allow_overlap,json=allowOverlap,proto3" json:"allow_overlap,omitempty"`                                       // though two of the tasks have read the same file
+	Meta          map[string]string `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // that of the last request counts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3602,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3615,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3643,6 +3737,13 @@ func (x *AddDatasetRequest) GetAllowOverlap() bool {
 	return false
 }
 
+func (x *AddDatasetRequest) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
 type Dataset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -3654,13 +3755,14 @@ type Dataset struct {
 	Aliases       uint64                 `protobuf:"varint,7,opt,name=aliases,proto3" json:"aliases,omitempty"`                         // further names of its files
 	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                             // whose members may do all that the owner may
 	SharedWith    []string               `protobuf:"bytes,31,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // further groups that may read it
+	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3774,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3787,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Dataset) GetName() string {
@@ -3751,6 +3853,13 @@ func (x *Dataset) GetSharedWith() []string {
 	return nil
 }
 
+func (x *Dataset) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
 type ShareDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME, or NAME@VERSION for that version alone
@@ -3763,7 +3872,7 @@ type ShareDatasetRequest struct {
 
 func (x *ShareDatasetRequest) Reset() {
 	*x = ShareDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3775,7 +3884,7 @@ func (x *ShareDatasetRequest) String() string {
 func (*ShareDatasetRequest) ProtoMessage() {}
 
 func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3788,7 +3897,7 @@ func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShareDatasetRequest) GetName() string {
@@ -3828,7 +3937,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3949,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3962,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -3873,7 +3982,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +3994,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4007,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3924,7 +4033,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3936,7 +4045,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3949,7 +4058,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -3974,7 +4083,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3986,7 +4095,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3999,7 +4108,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -4054,7 +4163,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4066,7 +4175,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4079,7 +4188,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -4106,7 +4215,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4227,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4240,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -4158,7 +4267,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4279,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4292,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4209,7 +4318,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4330,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4343,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4252,7 +4361,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4264,7 +4373,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4277,7 +4386,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 type ListDatasetsResponse struct {
@@ -4289,7 +4398,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4301,7 +4410,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4314,7 +4423,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4335,7 +4444,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4347,7 +4456,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4360,7 +4469,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4396,7 +4505,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4408,7 +4517,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4421,7 +4530,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4463,7 +4572,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4475,7 +4584,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4488,7 +4597,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4522,7 +4631,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4643,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4656,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4576,7 +4685,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4697,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4710,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4641,7 +4750,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4653,7 +4762,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4666,7 +4775,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4685,7 +4794,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4806,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4819,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4729,7 +4838,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4850,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4863,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4773,7 +4882,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4785,7 +4894,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4798,7 +4907,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -4818,7 +4927,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4830,7 +4939,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4843,7 +4952,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -4868,7 +4977,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4880,7 +4989,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4893,7 +5002,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 type TombstonesRequest struct {
@@ -4906,7 +5015,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4918,7 +5027,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4931,7 +5040,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4958,7 +5067,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4970,7 +5079,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4983,7 +5092,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+	return file_api_tasks_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5004,7 +5113,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xb1\x06\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\x8d\a\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -5035,7 +5144,14 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\thard_time\x18. \x01(\bR\bhardTime\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\x12+\n" +
 	"\akeeping\x18\x8e\x02 \x01(\v2\x10.tess.v1.KeepingR\akeeping\x12\x15\n" +
-	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\"3\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\bR\x05reuse\x12)\n" +
+	"\x04with\x18\xac\x02 \x03(\v2\x14.tess.v1.SecondInputR\x04with\x12/\n" +
+	"\afriends\x18\xad\x02 \x03(\v2\x14.tess.v1.SecondInputR\afriends\"c\n" +
+	"\vSecondInput\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
+	"\x04task\x18\x03 \x01(\x04R\x04task\x12\x12\n" +
+	"\x04glob\x18\x04 \x01(\tR\x04glob\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
@@ -5203,7 +5319,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11CapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\x91\x03\n" +
+	"\x05_next\"\xf7\x03\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -5216,8 +5332,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fintermediate\x18\t \x01(\bR\fintermediate\x12\x18\n" +
 	"\aremoved\x18\n" +
 	" \x01(\bR\aremoved\x12+\n" +
-	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x1a9\n" +
+	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x12+\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\x16.tess.v1.Job.MetaEntryR\x04meta\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x04\n" +
 	"\aAttempt\x12\"\n" +
@@ -5341,7 +5461,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x82\x04\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xf6\x04\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -5361,7 +5481,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"from_tasks\x18\x1f \x03(\x04R\tfromTasks\x12\x18\n" +
 	"\aextends\x18  \x01(\rR\aextends\x12#\n" +
-	"\rallow_overlap\x18! \x01(\bR\fallowOverlap\"\xe5\x01\n" +
+	"\rallow_overlap\x18! \x01(\bR\fallowOverlap\x129\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2$.tess.v1.AddDatasetRequest.MetaEntryR\x04meta\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x02\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -5372,7 +5496,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aaliases\x18\a \x01(\x04R\aaliases\x12\x14\n" +
 	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1f\n" +
 	"\vshared_with\x18\x1f \x03(\tR\n" +
-	"sharedWith\"m\n" +
+	"sharedWith\x12/\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Dataset.MetaEntryR\x04meta\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"m\n" +
 	"\x13ShareDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04with\x18\x02 \x03(\tR\x04with\x12\x18\n" +
@@ -5507,238 +5635,247 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
-	(*Sweep)(nil),                // 1: tess.v1.Sweep
-	(*JobSpec)(nil),              // 2: tess.v1.JobSpec
-	(*Upload)(nil),               // 3: tess.v1.Upload
-	(*ReserveRequest)(nil),       // 4: tess.v1.ReserveRequest
-	(*Reservation)(nil),          // 5: tess.v1.Reservation
-	(*UnreserveRequest)(nil),     // 6: tess.v1.UnreserveRequest
-	(*UnreserveResponse)(nil),    // 7: tess.v1.UnreserveResponse
-	(*SubmitRequest)(nil),        // 8: tess.v1.SubmitRequest
-	(*RecallRequest)(nil),        // 9: tess.v1.RecallRequest
-	(*SubmitResponse)(nil),       // 10: tess.v1.SubmitResponse
-	(*Reusable)(nil),             // 11: tess.v1.Reusable
-	(*PlanRequest)(nil),          // 12: tess.v1.PlanRequest
-	(*PlanResponse)(nil),         // 13: tess.v1.PlanResponse
-	(*MergeRequest)(nil),         // 14: tess.v1.MergeRequest
-	(*RehearseRequest)(nil),      // 15: tess.v1.RehearseRequest
-	(*RehearseResponse)(nil),     // 16: tess.v1.RehearseResponse
-	(*StatusRequest)(nil),        // 17: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 18: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 19: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 20: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 21: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 22: tess.v1.JobsResponse
-	(*Job)(nil),                  // 23: tess.v1.Job
-	(*Attempt)(nil),              // 24: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 25: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 26: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 27: tess.v1.Lineage
-	(*EqualInputs)(nil),          // 28: tess.v1.EqualInputs
-	(*Code)(nil),                 // 29: tess.v1.Code
-	(*Omission)(nil),             // 30: tess.v1.Omission
-	(*WhyRequest)(nil),           // 31: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 32: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 33: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 34: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 35: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 36: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 37: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 38: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 39: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 40: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 41: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 42: tess.v1.Dataset
-	(*ShareDatasetRequest)(nil),  // 43: tess.v1.ShareDatasetRequest
-	(*WarmDatasetRequest)(nil),   // 44: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 45: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 46: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 47: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 48: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 49: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 50: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 51: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 52: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 53: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 54: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 55: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 56: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 57: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 58: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 59: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 60: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 61: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 62: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 63: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 64: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 65: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 66: tess.v1.TombstonesResponse
-	nil,                          // 67: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 68: tess.v1.JobSpec.EnvEntry
-	nil,                          // 69: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 70: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 71: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 72: tess.v1.Job.LabelsEntry
-	nil,                          // 73: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 74: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 75: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 76: tess.v1.Program
-	(*Needs)(nil),                // 77: tess.v1.Needs
-	(*Keeping)(nil),              // 78: tess.v1.Keeping
-	(*Stored)(nil),               // 79: tess.v1.Stored
-	(*Manifest)(nil),             // 80: tess.v1.Manifest
-	(*Node)(nil),                 // 81: tess.v1.Node
-	(*Binding)(nil),              // 82: tess.v1.Binding
-	(*Directory)(nil),            // 83: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 84: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 85: tess.v1.Expiry
-	(*AttemptID)(nil),            // 86: tess.v1.AttemptID
-	(Outcome)(0),                 // 87: tess.v1.Outcome
-	(*Usage)(nil),                // 88: tess.v1.Usage
-	(Cause)(0),                   // 89: tess.v1.Cause
-	(*File)(nil),                 // 90: tess.v1.File
-	(*Input)(nil),                // 91: tess.v1.Input
+	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
+	(*Sweep)(nil),                // 2: tess.v1.Sweep
+	(*JobSpec)(nil),              // 3: tess.v1.JobSpec
+	(*Upload)(nil),               // 4: tess.v1.Upload
+	(*ReserveRequest)(nil),       // 5: tess.v1.ReserveRequest
+	(*Reservation)(nil),          // 6: tess.v1.Reservation
+	(*UnreserveRequest)(nil),     // 7: tess.v1.UnreserveRequest
+	(*UnreserveResponse)(nil),    // 8: tess.v1.UnreserveResponse
+	(*SubmitRequest)(nil),        // 9: tess.v1.SubmitRequest
+	(*RecallRequest)(nil),        // 10: tess.v1.RecallRequest
+	(*SubmitResponse)(nil),       // 11: tess.v1.SubmitResponse
+	(*Reusable)(nil),             // 12: tess.v1.Reusable
+	(*PlanRequest)(nil),          // 13: tess.v1.PlanRequest
+	(*PlanResponse)(nil),         // 14: tess.v1.PlanResponse
+	(*MergeRequest)(nil),         // 15: tess.v1.MergeRequest
+	(*RehearseRequest)(nil),      // 16: tess.v1.RehearseRequest
+	(*RehearseResponse)(nil),     // 17: tess.v1.RehearseResponse
+	(*StatusRequest)(nil),        // 18: tess.v1.StatusRequest
+	(*TaskStatus)(nil),           // 19: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 20: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 21: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 22: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 23: tess.v1.JobsResponse
+	(*Job)(nil),                  // 24: tess.v1.Job
+	(*Attempt)(nil),              // 25: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 26: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 27: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 28: tess.v1.Lineage
+	(*EqualInputs)(nil),          // 29: tess.v1.EqualInputs
+	(*Code)(nil),                 // 30: tess.v1.Code
+	(*Omission)(nil),             // 31: tess.v1.Omission
+	(*WhyRequest)(nil),           // 32: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 33: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 34: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 35: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 36: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 37: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 38: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 39: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 40: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 41: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 42: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 43: tess.v1.Dataset
+	(*ShareDatasetRequest)(nil),  // 44: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 45: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 46: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 47: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 48: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 49: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 50: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 51: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 52: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 53: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 54: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 55: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 56: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 57: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 58: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 59: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 60: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 61: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 62: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 63: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 64: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 65: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 66: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 67: tess.v1.TombstonesResponse
+	nil,                          // 68: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 69: tess.v1.JobSpec.EnvEntry
+	nil,                          // 70: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 71: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 72: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 73: tess.v1.Job.LabelsEntry
+	nil,                          // 74: tess.v1.Job.MetaEntry
+	nil,                          // 75: tess.v1.AddDatasetRequest.MetaEntry
+	nil,                          // 76: tess.v1.Dataset.MetaEntry
+	nil,                          // 77: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 78: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 79: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 80: tess.v1.Program
+	(*Needs)(nil),                // 81: tess.v1.Needs
+	(*Keeping)(nil),              // 82: tess.v1.Keeping
+	(*Stored)(nil),               // 83: tess.v1.Stored
+	(*Manifest)(nil),             // 84: tess.v1.Manifest
+	(*Node)(nil),                 // 85: tess.v1.Node
+	(*Binding)(nil),              // 86: tess.v1.Binding
+	(*Directory)(nil),            // 87: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 88: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 89: tess.v1.Expiry
+	(*AttemptID)(nil),            // 90: tess.v1.AttemptID
+	(Outcome)(0),                 // 91: tess.v1.Outcome
+	(*Usage)(nil),                // 92: tess.v1.Usage
+	(Cause)(0),                   // 93: tess.v1.Cause
+	(*File)(nil),                 // 94: tess.v1.File
+	(*Input)(nil),                // 95: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	76,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	77,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
-	2,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
-	3,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
-	1,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
-	3,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	78,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
-	77,  // 7: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	67,  // 8: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	68,  // 9: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	79,  // 10: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	80,  // 11: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	81,  // 12: tess.v1.Reservation.stores:type_name -> tess.v1.Node
-	0,   // 13: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
-	0,   // 14: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
-	14,  // 15: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
-	11,  // 16: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
-	0,   // 17: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	69,  // 18: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	82,  // 19: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	11,  // 20: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	77,  // 21: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
-	3,   // 22: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
-	3,   // 23: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	70,  // 24: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	78,  // 25: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	82,  // 26: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	83,  // 27: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	24,  // 28: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
-	84,  // 29: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	85,  // 30: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
-	18,  // 31: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	23,  // 32: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	81,  // 33: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	71,  // 34: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	24,  // 35: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	72,  // 36: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	30,  // 37: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	86,  // 38: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	87,  // 39: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	88,  // 40: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	79,  // 41: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	89,  // 42: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	18,  // 43: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 44: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,   // 45: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	81,  // 46: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	27,  // 47: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	29,  // 48: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	30,  // 49: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	28,  // 50: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	77,  // 51: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,   // 52: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	37,  // 53: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	40,  // 54: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	86,  // 55: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	90,  // 56: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,   // 57: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	90,  // 58: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	90,  // 59: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	73,  // 60: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	90,  // 61: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	90,  // 62: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	42,  // 63: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	42,  // 64: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	74,  // 65: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	90,  // 66: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	91,  // 67: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	83,  // 68: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	75,  // 69: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	86,  // 70: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	86,  // 71: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	63,  // 72: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	4,   // 73: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,   // 74: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,   // 75: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,   // 76: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	12,  // 77: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	14,  // 78: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	17,  // 79: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	19,  // 80: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	21,  // 81: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	15,  // 82: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	25,  // 83: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	31,  // 84: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	33,  // 85: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	35,  // 86: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	38,  // 87: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	41,  // 88: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	45,  // 89: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	43,  // 90: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	48,  // 91: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	46,  // 92: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	50,  // 93: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	52,  // 94: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	54,  // 95: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	44,  // 96: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	56,  // 97: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	58,  // 98: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	65,  // 99: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	62,  // 100: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	60,  // 101: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	5,   // 102: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,   // 103: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10,  // 104: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10,  // 105: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	13,  // 106: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10,  // 107: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	18,  // 108: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	20,  // 109: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	22,  // 110: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	16,  // 111: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	26,  // 112: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	32,  // 113: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	34,  // 114: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	36,  // 115: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	39,  // 116: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	42,  // 117: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	42,  // 118: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	53,  // 119: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	49,  // 120: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	47,  // 121: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	51,  // 122: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	53,  // 123: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	55,  // 124: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	42,  // 125: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	57,  // 126: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	59,  // 127: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	66,  // 128: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	64,  // 129: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	61,  // 130: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	102, // [102:131] is the sub-list for method output_type
-	73,  // [73:102] is the sub-list for method input_type
-	73,  // [73:73] is the sub-list for extension type_name
-	73,  // [73:73] is the sub-list for extension extendee
-	0,   // [0:73] is the sub-list for field type_name
+	80,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	81,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
+	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
+	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
+	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
+	82,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
+	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
+	81,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	68,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	69,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	83,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	84,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	85,  // 14: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	0,   // 15: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
+	0,   // 16: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
+	15,  // 17: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
+	12,  // 18: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
+	0,   // 19: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
+	70,  // 20: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	86,  // 21: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	12,  // 22: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
+	81,  // 23: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	4,   // 24: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
+	4,   // 25: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
+	71,  // 26: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	82,  // 27: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	86,  // 28: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	87,  // 29: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	25,  // 30: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
+	88,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	89,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	19,  // 33: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	24,  // 34: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	85,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	72,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	25,  // 37: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	73,  // 38: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	31,  // 39: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	74,  // 40: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	90,  // 41: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	91,  // 42: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	92,  // 43: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	83,  // 44: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	93,  // 45: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	19,  // 46: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 47: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 48: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	85,  // 49: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	28,  // 50: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	30,  // 51: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	31,  // 52: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	29,  // 53: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	81,  // 54: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 55: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	38,  // 56: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	41,  // 57: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	90,  // 58: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	94,  // 59: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 60: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	94,  // 61: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	75,  // 62: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	76,  // 63: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	94,  // 64: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	77,  // 65: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	94,  // 66: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	94,  // 67: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	43,  // 68: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	43,  // 69: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	78,  // 70: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	94,  // 71: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	95,  // 72: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	87,  // 73: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	79,  // 74: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	90,  // 75: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	90,  // 76: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	64,  // 77: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	5,   // 78: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 79: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 80: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 81: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 82: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 83: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 84: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 85: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 86: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 87: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	26,  // 88: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	32,  // 89: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	34,  // 90: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	36,  // 91: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	39,  // 92: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	42,  // 93: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	46,  // 94: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	44,  // 95: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	49,  // 96: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	47,  // 97: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	51,  // 98: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	53,  // 99: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	55,  // 100: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	45,  // 101: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	57,  // 102: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	59,  // 103: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	66,  // 104: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	63,  // 105: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	61,  // 106: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 107: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 108: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 109: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 110: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 111: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 112: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 113: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 114: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 115: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 116: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	27,  // 117: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	33,  // 118: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	35,  // 119: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	37,  // 120: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	40,  // 121: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	43,  // 122: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	43,  // 123: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	54,  // 124: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	50,  // 125: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	48,  // 126: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	52,  // 127: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	54,  // 128: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	56,  // 129: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	43,  // 130: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	58,  // 131: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	60,  // 132: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	67,  // 133: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	65,  // 134: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	62,  // 135: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	107, // [107:136] is the sub-list for method output_type
+	78,  // [78:107] is the sub-list for method input_type
+	78,  // [78:78] is the sub-list for extension type_name
+	78,  // [78:78] is the sub-list for extension extendee
+	0,   // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -5750,18 +5887,18 @@ func file_api_tasks_proto_init() {
 	file_api_delivery_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
-	file_api_tasks_proto_msgTypes[14].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[31].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[32].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[34].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   80,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

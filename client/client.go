@@ -42,6 +42,7 @@ type Client struct {
 	patience    time.Duration
 	notes       func(string)
 	expectFiles uint64
+	meta        map[string]string
 	group       string
 }
 

@@ -29,10 +29,21 @@ func (c *Client) Expecting(files uint64) *Client {
 	return &expecting
 }
 
+// WithMeta returns a client that shares c's connections, and keeps this metadata with each dataset that it adds.
+func (c *Client) WithMeta(meta map[string]string) *Client {
+	with := *c
+	with.meta = meta
+	return &with
+}
+
 // add sends a request that may make a dataset.
 func (c *Client) add(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
 	req.ExpectFiles, req.Group = c.expectFiles, c.group
+	req.Meta = c.meta
 	d, err := c.Datasets.AddDataset(ctx, req)
+	if err == nil && !req.GetMore() && len(d.GetMeta()) < len(c.meta) {
+		return nil, fmt.Errorf("%s was added without its metadata: upgrade the matchmakers, and add it again", Versioned(d))
+	}
 	if err == nil && !req.GetMore() && c.expectFiles > 0 && d.GetFiles() != c.expectFiles { // a leader of release 0.6 does not check
 		return nil, fmt.Errorf("%s was added with %d files, and %d are expected: remove it", Versioned(d), d.GetFiles(), c.expectFiles)
 	}

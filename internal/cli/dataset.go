@@ -35,6 +35,7 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 		Args: wantArgs(1, -1),
 	}
 	asJSON := jsonFlag(cmd)
+	withMeta := metaFlag(cmd)
 	from := cmd.Flags().String("from", "", "take the files from a list or a Rucio replica dump in `FILE`; - is standard input")
 	var tasks list
 	cmd.Flags().Var(&tasks, "from-task", "take the outputs of this complete `TASK`; may repeat")
@@ -61,6 +62,9 @@ replica dump. A list with sizes is taken on trust until each file is first neede
 		return nil
 	}
 	return onGrid(cmd, func(c *client.Client, args []string) (err error) {
+		if c, err = withMeta(c); err != nil {
+			return err
+		}
 		var dataset *api.Dataset
 		c = c.Expecting(*expect).ForGroup(*group)
 		switch {
@@ -129,9 +133,14 @@ One upload holds at most %s in 100000 files, and counts against your quota.`, un
 		Args: wantArgs(2, -1),
 	}
 	asJSON := jsonFlag(cmd)
+	withMeta := metaFlag(cmd)
 	private := cmd.Flags().Bool("private", false, "hide it from your groups")
 	group := groupFlag(cmd)
 	return onGrid(cmd, func(c *client.Client, args []string) error {
+		c, err := withMeta(c)
+		if err != nil {
+			return err
+		}
 		dataset, err := withNotes(cmd, c).ForGroup(*group).UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
 		return announceDataset(cmd, dataset, err, *asJSON)
 	})
@@ -187,6 +196,7 @@ func newDatasetShowCommand() *cobra.Command {
 		if sharing := describeSharing(d); sharing != "" {
 			out.row("Access", sharing)
 		}
+		metaRows(out, d.GetMeta())
 		out.row()
 		out.row("REGION", "WARM", "SHARE")
 		for _, region := range slices.Sorted(maps.Keys(warm)) {

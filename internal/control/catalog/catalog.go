@@ -186,6 +186,7 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.
 		tx.Put(pagesKey(h.GetId()).U64(end), page)
 	}
 	h.LastName, h.Seal, d.Files, d.AddedMs = last, a.GetSeal(), end, now.UnixMilli()
+	d.Meta = a.GetMeta()
 	tx.Put(draftKey(a.GetOwner(), a.GetKey()), h)
 	if a.GetSeal() == nil {
 		return nil, nil

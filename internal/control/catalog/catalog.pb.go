@@ -496,12 +496,13 @@ type Append struct {
 	Owner         string                 `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`            // files appended before
-	Files         []*api.File            `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`               // in order of their names, which rise across all appends
-	Names         []string               `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`               // for each file; if empty, its path
-	Variants      []uint32               `protobuf:"varint,7,rep,packed,name=variants,proto3" json:"variants,omitempty"` // for each file, an index into Seal.variants; if empty, 0
-	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`                 // set on the last
-	Untrusted     bool                   `protobuf:"varint,9,opt,name=untrusted,proto3" json:"untrusted,omitempty"`      // the files are the word of an ordinary user alone
+	Offset        uint64                 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`                                                                        // files appended before
+	Files         []*api.File            `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`                                                                           // in order of their names, which rise across all appends
+	Names         []string               `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`                                                                           // for each file; if empty, its path
+	Variants      []uint32               `protobuf:"varint,7,rep,packed,name=variants,proto3" json:"variants,omitempty"`                                                             // for each file, an index into Seal.variants; if empty, 0
+	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`                                                                             // set on the last
+	Untrusted     bool                   `protobuf:"varint,9,opt,name=untrusted,proto3" json:"untrusted,omitempty"`                                                                  // the files are the word of an ordinary user alone
+	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // with seal
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +598,13 @@ func (x *Append) GetUntrusted() bool {
 		return x.Untrusted
 	}
 	return false
+}
+
+func (x *Append) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
 }
 
 type Seal struct {
@@ -804,6 +812,7 @@ type Variant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,2,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of the dataset that it comes from. It does not tell variants apart.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -848,6 +857,13 @@ func (x *Variant) GetDataset() string {
 func (x *Variant) GetLabels() map[string]string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *Variant) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
 	}
 	return nil
 }
@@ -1259,7 +1275,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"Tombstoned\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\x04R\x06source\"\xfc\x01\n" +
+	"\x06source\x18\x02 \x01(\x04R\x06source\"\xed\x02\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -1269,7 +1285,11 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
 	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x1c\n" +
-	"\tuntrusted\x18\t \x01(\bR\tuntrusted\"\xc0\x03\n" +
+	"\tuntrusted\x18\t \x01(\bR\tuntrusted\x126\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2!.tess.catalog.v1.Append.MetaEntryR\x04meta\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc0\x03\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -1292,11 +1312,15 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06Source\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x1f\n" +
 	"\vfailed_jobs\x18\x02 \x03(\rR\n" +
-	"failedJobs\"\x9c\x01\n" +
+	"failedJobs\"\x8e\x02\n" +
 	"\aVariant\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12<\n" +
-	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x1a9\n" +
+	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x127\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\".tess.catalog.v1.Variant.MetaEntryR\x04meta\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xeb\x01\n" +
 	"\x06Header\x12\x0e\n" +
@@ -1351,7 +1375,7 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),                 // 0: tess.catalog.v1.Command
 	(*Caller)(nil),                  // 1: tess.catalog.v1.Caller
@@ -1368,17 +1392,19 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Registration)(nil),            // 12: tess.catalog.v1.Registration
 	(*Page)(nil),                    // 13: tess.catalog.v1.Page
 	(*Counters)(nil),                // 14: tess.catalog.v1.Counters
-	nil,                             // 15: tess.catalog.v1.Variant.LabelsEntry
-	nil,                             // 16: tess.catalog.v1.Registration.StampsEntry
-	nil,                             // 17: tess.catalog.v1.Registration.UncomparedEntry
-	(*api.SetHashRequest)(nil),      // 18: tess.v1.SetHashRequest
-	(*api.ShareDatasetRequest)(nil), // 19: tess.v1.ShareDatasetRequest
-	(*api.File)(nil),                // 20: tess.v1.File
-	(*api.Dataset)(nil),             // 21: tess.v1.Dataset
+	nil,                             // 15: tess.catalog.v1.Append.MetaEntry
+	nil,                             // 16: tess.catalog.v1.Variant.LabelsEntry
+	nil,                             // 17: tess.catalog.v1.Variant.MetaEntry
+	nil,                             // 18: tess.catalog.v1.Registration.StampsEntry
+	nil,                             // 19: tess.catalog.v1.Registration.UncomparedEntry
+	(*api.SetHashRequest)(nil),      // 20: tess.v1.SetHashRequest
+	(*api.ShareDatasetRequest)(nil), // 21: tess.v1.ShareDatasetRequest
+	(*api.File)(nil),                // 22: tess.v1.File
+	(*api.Dataset)(nil),             // 23: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	6,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	18, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	20, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
 	6,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
 	4,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
 	6,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
@@ -1386,22 +1412,24 @@ var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	3,  // 6: tess.catalog.v1.Command.gone:type_name -> tess.catalog.v1.Gone
 	2,  // 7: tess.catalog.v1.Command.share:type_name -> tess.catalog.v1.Share
 	1,  // 8: tess.catalog.v1.Share.caller:type_name -> tess.catalog.v1.Caller
-	19, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
-	20, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	21, // 9: tess.catalog.v1.Share.request:type_name -> tess.v1.ShareDatasetRequest
+	22, // 10: tess.catalog.v1.Append.files:type_name -> tess.v1.File
 	7,  // 11: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	9,  // 12: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	8,  // 13: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
-	15, // 14: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	21, // 15: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	7,  // 16: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	12, // 17: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	16, // 18: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	17, // 19: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	15, // 12: tess.catalog.v1.Append.meta:type_name -> tess.catalog.v1.Append.MetaEntry
+	9,  // 13: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	8,  // 14: tess.catalog.v1.Seal.later_sources:type_name -> tess.catalog.v1.Source
+	16, // 15: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	17, // 16: tess.catalog.v1.Variant.meta:type_name -> tess.catalog.v1.Variant.MetaEntry
+	23, // 17: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	7,  // 18: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	12, // 19: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	18, // 20: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	19, // 21: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -1426,7 +1454,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -61,6 +61,9 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	if err != nil {
 		return nil, err
 	}
+	if len(req.GetMeta()) > 0 && !svc.Front.Known(queue.Nights) {
+		return nil, frontend.ErrUpgrading
+	}
 	req.Key = cmp.Or(req.GetKey(), rand.Text())
 	l := &Listing{Seal: seal}
 	switch {
@@ -112,7 +115,7 @@ func checkAdd(req *api.AddDatasetRequest) error {
 	case len(req.GetKey()) > frontend.MaxKey || chunked && req.GetKey() == "":
 		return invalid("a list sent in parts needs a key, and a key may have at most %d bytes", frontend.MaxKey)
 	}
-	return split.CheckDatasetName(req.GetName())
+	return cmp.Or(split.CheckDatasetName(req.GetName()), split.CheckMeta(req.GetMeta()))
 }
 
 // appendListing logs a page at a time, so that commits go on between them.
@@ -134,7 +137,7 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		}
 		last := to == len(l.Files)
 		if last && !req.GetMore() {
-			a.Seal = l.Seal
+			a.Seal, a.Meta = l.Seal, req.GetMeta()
 		}
 		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
 		if l.proven {

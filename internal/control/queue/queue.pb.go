@@ -79,7 +79,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -1922,6 +1922,8 @@ type Start struct {
 	MaxQueued        uint64                 `protobuf:"varint,8,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
 	MaxQueuedPerUser uint64                 `protobuf:"varint,9,opt,name=max_queued_per_user,json=maxQueuedPerUser,proto3" json:"max_queued_per_user,omitempty"`
 	NewBundle        bool                   `protobuf:"varint,80,opt,name=new_bundle,json=newBundle,proto3" json:"new_bundle,omitempty"` // info has another than the task was submitted with
+	With             []*Common              `protobuf:"bytes,300,rep,name=with,proto3" json:"with,omitempty"`                            // with the seal: replaces Info.with
+	FailsAll         bool                   `protobuf:"varint,301,opt,name=fails_all,json=failsAll,proto3" json:"fails_all,omitempty"`   // with failure: the task has its jobs, and each fails
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2022,6 +2024,20 @@ func (x *Start) GetMaxQueuedPerUser() uint64 {
 func (x *Start) GetNewBundle() bool {
 	if x != nil {
 		return x.NewBundle
+	}
+	return false
+}
+
+func (x *Start) GetWith() []*Common {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *Start) GetFailsAll() bool {
+	if x != nil {
+		return x.FailsAll
 	}
 	return false
 }
@@ -2129,6 +2145,7 @@ type Seal struct {
 	Blocked       []byte                 `protobuf:"bytes,2,opt,name=blocked,proto3" json:"blocked,omitempty"`                                      // bit j: job j waits for its parts
 	Held          []byte                 `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`                                           // bit j: a retry takes job j over, and it stays held
 	KeepsJobHolds bool                   `protobuf:"varint,80,opt,name=keeps_job_holds,json=keepsJobHolds,proto3" json:"keeps_job_holds,omitempty"` // so does one that is blocked here, and a hold that the grid put on its task is dropped
+	Seeds         uint64                 `protobuf:"varint,300,opt,name=seeds,proto3" json:"seeds,omitempty"`                                       // so many numbers are taken from Counters.seeds, and replace Info.seeds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2191,6 +2208,13 @@ func (x *Seal) GetKeepsJobHolds() bool {
 	return false
 }
 
+func (x *Seal) GetSeeds() uint64 {
+	if x != nil {
+		return x.Seeds
+	}
+	return 0
+}
+
 // Plan is what one job has of its own. A job with nothing has no plan.
 type Plan struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -2208,6 +2232,10 @@ type Plan struct {
 	Reused         []*api.Reused          `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`
 	ReusedTokens   []string               `protobuf:"bytes,311,rep,name=reused_tokens,json=reusedTokens,proto3" json:"reused_tokens,omitempty"` // as in Run, of all that went into those jobs' outputs
 	ReusedPersonal bool                   `protobuf:"varint,312,opt,name=reused_personal,json=reusedPersonal,proto3" json:"reused_personal,omitempty"`
+	Meta           map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // never stored here: see shared
+	Shared         uint32                 `protobuf:"varint,301,opt,name=shared,proto3" json:"shared,omitempty"`                                                                      // if set, the place from 1 in Info.shared of the rest of the plan
+	Friends        []uint64               `protobuf:"varint,302,rep,packed,name=friends,proto3" json:"friends,omitempty"`                                                             // for each of files, one for each of Info.friends
+	FriendSizes    []int64                `protobuf:"varint,303,rep,packed,name=friend_sizes,json=friendSizes,proto3" json:"friend_sizes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2340,6 +2368,34 @@ func (x *Plan) GetReusedPersonal() bool {
 	return false
 }
 
+func (x *Plan) GetMeta() map[string]string {
+	if x != nil {
+		return x.Meta
+	}
+	return nil
+}
+
+func (x *Plan) GetShared() uint32 {
+	if x != nil {
+		return x.Shared
+	}
+	return 0
+}
+
+func (x *Plan) GetFriends() []uint64 {
+	if x != nil {
+		return x.Friends
+	}
+	return nil
+}
+
+func (x *Plan) GetFriendSizes() []int64 {
+	if x != nil {
+		return x.FriendSizes
+	}
+	return nil
+}
+
 // Info is the frozen part of a task.
 type Info struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2381,6 +2437,12 @@ type Info struct {
 	WantsGpus       bool                   `protobuf:"varint,272,opt,name=wants_gpus,json=wantsGpus,proto3" json:"wants_gpus,omitempty"` // some job does
 	Sampled         bool                   `protobuf:"varint,350,opt,name=sampled,proto3" json:"sampled,omitempty"`                      // its program has a sample, of which an older leader's lineage would not tell
 	Recipe          []byte                 `protobuf:"bytes,310,opt,name=recipe,proto3" json:"recipe,omitempty"`                         // set by the leader for a task with --reuse: a digest that all tasks share whose steps may be the same
+	Shared          [][]byte               `protobuf:"bytes,300,rep,name=shared,proto3" json:"shared,omitempty"`                         // encoded parts of plans that many jobs have
+	Seeds           *api.Seeds             `protobuf:"bytes,301,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // of job 0, if its jobs get any, or may once they are planned
+	SeedsPerJob     uint32                 `protobuf:"varint,302,opt,name=seeds_per_job,json=seedsPerJob,proto3" json:"seeds_per_job,omitempty"`
+	With            []*Common              `protobuf:"bytes,303,rep,name=with,proto3" json:"with,omitempty"` // these two are the spec's, as the leader has read them. Files may come only when the task starts.
+	Friends         []string               `protobuf:"bytes,304,rep,name=friends,proto3" json:"friends,omitempty"`
+	StartFailure    string                 `protobuf:"bytes,305,opt,name=start_failure,json=startFailure,proto3" json:"start_failure,omitempty"` // why its jobs failed without starting
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -2681,6 +2743,109 @@ func (x *Info) GetRecipe() []byte {
 	return nil
 }
 
+func (x *Info) GetShared() [][]byte {
+	if x != nil {
+		return x.Shared
+	}
+	return nil
+}
+
+func (x *Info) GetSeeds() *api.Seeds {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Info) GetSeedsPerJob() uint32 {
+	if x != nil {
+		return x.SeedsPerJob
+	}
+	return 0
+}
+
+func (x *Info) GetWith() []*Common {
+	if x != nil {
+		return x.With
+	}
+	return nil
+}
+
+func (x *Info) GetFriends() []string {
+	if x != nil {
+		return x.Friends
+	}
+	return nil
+}
+
+func (x *Info) GetStartFailure() string {
+	if x != nil {
+		return x.StartFailure
+	}
+	return ""
+}
+
+// Common is files that every step of a task gets.
+type Common struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Files         []uint64               `protobuf:"varint,2,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Sizes         []int64                `protobuf:"varint,3,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Common) Reset() {
+	*x = Common{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Common) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Common) ProtoMessage() {}
+
+func (x *Common) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Common.ProtoReflect.Descriptor instead.
+func (*Common) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Common) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Common) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Common) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -2727,7 +2892,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2904,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2917,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -3025,7 +3190,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3202,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3215,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -3098,7 +3263,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3275,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3288,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -3286,7 +3451,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3298,7 +3463,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3311,7 +3476,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -3360,7 +3525,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3537,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3550,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -3470,7 +3635,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3482,7 +3647,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3495,7 +3660,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Reserve) GetUser() string {
@@ -3541,7 +3706,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3718,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3731,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reservation) GetUser() string {
@@ -3623,7 +3788,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3635,7 +3800,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3648,7 +3813,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -3683,7 +3848,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3695,7 +3860,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3708,7 +3873,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AddPack) GetUser() string {
@@ -3748,7 +3913,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3760,7 +3925,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3773,7 +3938,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -3835,7 +4000,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3847,7 +4012,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3860,7 +4025,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -3889,7 +4054,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3901,7 +4066,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3914,7 +4079,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Keep) GetUser() string {
@@ -3951,7 +4116,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3963,7 +4128,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3976,7 +4141,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -4020,7 +4185,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4032,7 +4197,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4045,7 +4210,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -4090,7 +4255,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4102,7 +4267,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4115,7 +4280,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -4163,7 +4328,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4340,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[41]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4353,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{41}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -4209,7 +4374,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4386,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[42]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4399,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{42}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -4265,7 +4430,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4442,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[43]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4455,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{43}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -4333,7 +4498,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4345,7 +4510,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[44]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4358,7 +4523,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{44}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -4402,7 +4567,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4414,7 +4579,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[45]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4427,7 +4592,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{45}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -4470,7 +4635,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4482,7 +4647,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[46]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4495,7 +4660,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{46}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -4536,7 +4701,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4548,7 +4713,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[47]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4561,7 +4726,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{47}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -4580,19 +4745,20 @@ type Counters struct {
 	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
 	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
 	// that jumps nor a grid that was down for a week can fail a job or tombstone an upload.
-	Age             int64    `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
-	Weeks           []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
-	VisitArchives   uint64   `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
-	VisitsClosedAge int64    `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
-	UsageArchives   uint64   `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
-	DroppedCopies   uint64   `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
+	Age             int64      `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Weeks           []uint32   `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
+	VisitArchives   uint64     `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
+	VisitsClosedAge int64      `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
+	UsageArchives   uint64     `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
+	DroppedCopies   uint64     `protobuf:"varint,140,opt,name=dropped_copies,json=droppedCopies,proto3" json:"dropped_copies,omitempty"`
+	Seeds           *api.Seeds `protobuf:"bytes,300,opt,name=seeds,proto3" json:"seeds,omitempty"` // the next that a task would get
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4604,7 +4770,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[48]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4617,7 +4783,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{48}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -4697,6 +4863,13 @@ func (x *Counters) GetDroppedCopies() uint64 {
 	return 0
 }
 
+func (x *Counters) GetSeeds() *api.Seeds {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
 type Keyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -4710,7 +4883,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4722,7 +4895,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[49]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4735,7 +4908,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{49}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -4786,7 +4959,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4798,7 +4971,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[50]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4811,7 +4984,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{50}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Refusal) GetUser() string {
@@ -4859,7 +5032,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4871,7 +5044,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[51]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4884,7 +5057,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{51}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Account) GetName() string {
@@ -5088,7 +5261,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"max_queued\x18\x05 \x01(\x04R\tmaxQueued\x12-\n" +
 	"\x13max_queued_per_user\x18\x06 \x01(\x04R\x10maxQueuedPerUser\x12\x18\n" +
 	"\aabandon\x18\a \x01(\bR\aabandon\x12.\n" +
-	"\tinherited\x18( \x01(\v2\x10.tess.v1.LineageR\tinherited\"\xe5\x02\n" +
+	"\tinherited\x18( \x01(\v2\x10.tess.v1.LineageR\tinherited\"\xaf\x03\n" +
 	"\x05Start\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12)\n" +
@@ -5101,17 +5274,20 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"max_queued\x18\b \x01(\x04R\tmaxQueued\x12-\n" +
 	"\x13max_queued_per_user\x18\t \x01(\x04R\x10maxQueuedPerUser\x12\x1d\n" +
 	"\n" +
-	"new_bundle\x18P \x01(\bR\tnewBundle\"/\n" +
+	"new_bundle\x18P \x01(\bR\tnewBundle\x12*\n" +
+	"\x04with\x18\xac\x02 \x03(\v2\x15.tess.queue.v1.CommonR\x04with\x12\x1c\n" +
+	"\tfails_all\x18\xad\x02 \x01(\bR\bfailsAll\"/\n" +
 	"\bRegister\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\rR\x04last\x12\x14\n" +
-	"\x05plans\x18\x02 \x01(\fR\x05plans\"t\n" +
+	"\x05plans\x18\x02 \x01(\fR\x05plans\"\x8b\x01\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\fR\ablocked\x12\x12\n" +
 	"\x04held\x18( \x01(\fR\x04held\x12&\n" +
-	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\"\xbc\x04\n" +
+	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\x12\x15\n" +
+	"\x05seeds\x18\xac\x02 \x01(\x04R\x05seeds\"\x81\x06\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -5127,13 +5303,20 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\fintermediate\x18\v \x01(\bR\fintermediate\x12(\n" +
 	"\x06reused\x18\xb6\x02 \x03(\v2\x0f.tess.v1.ReusedR\x06reused\x12$\n" +
 	"\rreused_tokens\x18\xb7\x02 \x03(\tR\freusedTokens\x12(\n" +
-	"\x0freused_personal\x18\xb8\x02 \x01(\bR\x0ereusedPersonal\x1a9\n" +
+	"\x0freused_personal\x18\xb8\x02 \x01(\bR\x0ereusedPersonal\x122\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\x1d.tess.queue.v1.Plan.MetaEntryR\x04meta\x12\x17\n" +
+	"\x06shared\x18\xad\x02 \x01(\rR\x06shared\x12\x19\n" +
+	"\afriends\x18\xae\x02 \x03(\x04R\afriends\x12\"\n" +
+	"\ffriend_sizes\x18\xaf\x02 \x03(\x03R\vfriendSizes\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc1\t\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
+	"\tMetaEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\v\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -5178,10 +5361,20 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"wants_gpus\x18\x90\x02 \x01(\bR\twantsGpus\x12\x19\n" +
 	"\asampled\x18\xde\x02 \x01(\bR\asampled\x12\x17\n" +
-	"\x06recipe\x18\xb6\x02 \x01(\fR\x06recipe\x1aA\n" +
+	"\x06recipe\x18\xb6\x02 \x01(\fR\x06recipe\x12\x17\n" +
+	"\x06shared\x18\xac\x02 \x03(\fR\x06shared\x12%\n" +
+	"\x05seeds\x18\xad\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12#\n" +
+	"\rseeds_per_job\x18\xae\x02 \x01(\rR\vseedsPerJob\x12*\n" +
+	"\x04with\x18\xaf\x02 \x03(\v2\x15.tess.queue.v1.CommonR\x04with\x12\x19\n" +
+	"\afriends\x18\xb0\x02 \x03(\tR\afriends\x12$\n" +
+	"\rstart_failure\x18\xb1\x02 \x01(\tR\fstartFailure\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbe\b\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"H\n" +
+	"\x06Common\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
+	"\x05sizes\x18\x03 \x03(\x03R\x05sizes\"\xbe\b\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -5361,7 +5554,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
 	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
 	"\bAccounts\x122\n" +
-	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xdf\x02\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\x86\x03\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -5375,7 +5568,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
 	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
 	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\x12&\n" +
-	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\"|\n" +
+	"\x0edropped_copies\x18\x8c\x01 \x01(\x04R\rdroppedCopies\x12%\n" +
+	"\x05seeds\x18\xac\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\"|\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -5410,7 +5604,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -5439,74 +5633,77 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Seal)(nil),             // 24: tess.queue.v1.Seal
 	(*Plan)(nil),             // 25: tess.queue.v1.Plan
 	(*Info)(nil),             // 26: tess.queue.v1.Info
-	(*Progress)(nil),         // 27: tess.queue.v1.Progress
-	(*Cause)(nil),            // 28: tess.queue.v1.Cause
-	(*History)(nil),          // 29: tess.queue.v1.History
-	(*PieceState)(nil),       // 30: tess.queue.v1.PieceState
-	(*Control)(nil),          // 31: tess.queue.v1.Control
-	(*Reserve)(nil),          // 32: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 33: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 34: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 35: tess.queue.v1.AddPack
-	(*Software)(nil),         // 36: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 37: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 38: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 39: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 40: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 41: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 42: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 43: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 44: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 45: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 46: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 47: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 48: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 49: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 50: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 51: tess.queue.v1.Refusal
-	(*Account)(nil),          // 52: tess.queue.v1.Account
-	nil,                      // 53: tess.queue.v1.GroupQuotas.BytesEntry
-	nil,                      // 54: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 55: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 56: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 57: tess.v1.Report
-	(*api.AttemptID)(nil),    // 58: tess.v1.AttemptID
-	(api.Cause)(0),           // 59: tess.v1.Cause
-	(*api.StockedJobs)(nil),  // 60: tess.v1.StockedJobs
-	(*api.Attempt)(nil),      // 61: tess.v1.Attempt
-	(*api.Resources)(nil),    // 62: tess.v1.Resources
-	(*api.Lineage)(nil),      // 63: tess.v1.Lineage
-	(*api.File)(nil),         // 64: tess.v1.File
-	(*api.Needs)(nil),        // 65: tess.v1.Needs
-	(*api.Reused)(nil),       // 66: tess.v1.Reused
-	(*api.TaskSpec)(nil),     // 67: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 68: tess.v1.Outcome
-	(*api.Omission)(nil),     // 69: tess.v1.Omission
-	(*api.Part)(nil),         // 70: tess.v1.Part
-	(*api.Stored)(nil),       // 71: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 72: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 73: tess.v1.Upload
+	(*Common)(nil),           // 27: tess.queue.v1.Common
+	(*Progress)(nil),         // 28: tess.queue.v1.Progress
+	(*Cause)(nil),            // 29: tess.queue.v1.Cause
+	(*History)(nil),          // 30: tess.queue.v1.History
+	(*PieceState)(nil),       // 31: tess.queue.v1.PieceState
+	(*Control)(nil),          // 32: tess.queue.v1.Control
+	(*Reserve)(nil),          // 33: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 34: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 35: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 36: tess.queue.v1.AddPack
+	(*Software)(nil),         // 37: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 38: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 39: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 40: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 41: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 42: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 43: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 44: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 45: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 46: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 47: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 48: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 49: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 50: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 51: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 52: tess.queue.v1.Refusal
+	(*Account)(nil),          // 53: tess.queue.v1.Account
+	nil,                      // 54: tess.queue.v1.GroupQuotas.BytesEntry
+	nil,                      // 55: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 56: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 57: tess.queue.v1.Plan.MetaEntry
+	nil,                      // 58: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 59: tess.v1.Report
+	(*api.AttemptID)(nil),    // 60: tess.v1.AttemptID
+	(api.Cause)(0),           // 61: tess.v1.Cause
+	(*api.StockedJobs)(nil),  // 62: tess.v1.StockedJobs
+	(*api.Attempt)(nil),      // 63: tess.v1.Attempt
+	(*api.Resources)(nil),    // 64: tess.v1.Resources
+	(*api.Lineage)(nil),      // 65: tess.v1.Lineage
+	(*api.File)(nil),         // 66: tess.v1.File
+	(*api.Needs)(nil),        // 67: tess.v1.Needs
+	(*api.Reused)(nil),       // 68: tess.v1.Reused
+	(*api.TaskSpec)(nil),     // 69: tess.v1.TaskSpec
+	(*api.Seeds)(nil),        // 70: tess.v1.Seeds
+	(api.Outcome)(0),         // 71: tess.v1.Outcome
+	(*api.Omission)(nil),     // 72: tess.v1.Omission
+	(*api.Part)(nil),         // 73: tess.v1.Part
+	(*api.Stored)(nil),       // 74: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 75: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 76: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
 	20, // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	31, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	32, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	38, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	40, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	41, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	43, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	39, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	32, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	33, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	39, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	41, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	42, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	44, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	40, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	10, // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
 	21, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	35, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	37, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	39, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	36, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	38, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	40, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
 	22, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	44, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	42, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	46, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	51, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	45, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	43, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	47, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	52, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
 	2,  // 19: tess.queue.v1.Command.drop_copies:type_name -> tess.queue.v1.DropCopies
 	12, // 20: tess.queue.v1.Command.add_stock:type_name -> tess.queue.v1.AddStock
 	4,  // 21: tess.queue.v1.Command.export:type_name -> tess.queue.v1.Export
@@ -5514,69 +5711,74 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	7,  // 23: tess.queue.v1.Command.prolong:type_name -> tess.queue.v1.Prolong
 	8,  // 24: tess.queue.v1.Command.expire:type_name -> tess.queue.v1.Expire
 	9,  // 25: tess.queue.v1.Command.group_quotas:type_name -> tess.queue.v1.GroupQuotas
-	38, // 26: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	39, // 26: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
 	3,  // 27: tess.queue.v1.Export.delivery:type_name -> tess.queue.v1.Delivery
 	6,  // 28: tess.queue.v1.Delivered.advances:type_name -> tess.queue.v1.Advance
-	53, // 29: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
+	54, // 29: tess.queue.v1.GroupQuotas.bytes:type_name -> tess.queue.v1.GroupQuotas.BytesEntry
 	11, // 30: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
 	19, // 31: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	57, // 32: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	58, // 33: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	59, // 32: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	60, // 33: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
 	16, // 34: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
 	18, // 35: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
 	15, // 36: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
 	17, // 37: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
 	14, // 38: tess.queue.v1.Op.adopt:type_name -> tess.queue.v1.Adopt
-	59, // 39: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
-	60, // 40: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
+	61, // 39: tess.queue.v1.Op.cause:type_name -> tess.v1.Cause
+	62, // 40: tess.queue.v1.AddStock.tasks:type_name -> tess.v1.StockedJobs
 	19, // 41: tess.queue.v1.Adopt.run:type_name -> tess.queue.v1.Run
-	57, // 42: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
-	58, // 43: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	58, // 44: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
-	61, // 45: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	62, // 46: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	59, // 42: tess.queue.v1.Adopt.report:type_name -> tess.v1.Report
+	60, // 43: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	60, // 44: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	63, // 45: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	64, // 46: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
 	26, // 47: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
 	23, // 48: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
 	24, // 49: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	63, // 50: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	65, // 50: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
 	23, // 51: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
 	24, // 52: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
 	26, // 53: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	63, // 54: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	64, // 55: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	65, // 56: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	54, // 57: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	55, // 58: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	66, // 59: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
-	67, // 60: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	56, // 61: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	3,  // 62: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
-	28, // 63: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	68, // 64: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	19, // 65: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	28, // 66: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	69, // 67: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	30, // 68: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	70, // 69: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	29, // 70: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 71: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	71, // 72: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	34, // 73: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	64, // 74: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	72, // 75: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	73, // 76: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	36, // 77: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	64, // 78: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	45, // 79: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	71, // 80: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	47, // 81: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	71, // 82: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	52, // 83: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	84, // [84:84] is the sub-list for method output_type
-	84, // [84:84] is the sub-list for method input_type
-	84, // [84:84] is the sub-list for extension type_name
-	84, // [84:84] is the sub-list for extension extendee
-	0,  // [0:84] is the sub-list for field type_name
+	65, // 54: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	27, // 55: tess.queue.v1.Start.with:type_name -> tess.queue.v1.Common
+	66, // 56: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	67, // 57: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	55, // 58: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	56, // 59: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	68, // 60: tess.queue.v1.Plan.reused:type_name -> tess.v1.Reused
+	57, // 61: tess.queue.v1.Plan.meta:type_name -> tess.queue.v1.Plan.MetaEntry
+	69, // 62: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	58, // 63: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	3,  // 64: tess.queue.v1.Info.delivery:type_name -> tess.queue.v1.Delivery
+	70, // 65: tess.queue.v1.Info.seeds:type_name -> tess.v1.Seeds
+	27, // 66: tess.queue.v1.Info.with:type_name -> tess.queue.v1.Common
+	29, // 67: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	71, // 68: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	19, // 69: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	29, // 70: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	72, // 71: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	31, // 72: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	73, // 73: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	30, // 74: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 75: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	74, // 76: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	35, // 77: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	66, // 78: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	75, // 79: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	76, // 80: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	37, // 81: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	66, // 82: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	46, // 83: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	74, // 84: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	48, // 85: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	74, // 86: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	53, // 87: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	70, // 88: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	89, // [89:89] is the sub-list for method output_type
+	89, // [89:89] is the sub-list for method input_type
+	89, // [89:89] is the sub-list for extension type_name
+	89, // [89:89] is the sub-list for extension extendee
+	0,  // [0:89] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -5619,7 +5821,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
