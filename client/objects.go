@@ -97,7 +97,7 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 	}
 	outputs := []Output{}
 	var names []string
-	if len(patterns) > 0 {
+	if len(patterns) > 0 || attempt.GetUsage().GetKeptSteps() {
 		if names, err = c.pickedNames(ctx, job, attempt, patterns); err != nil {
 			return nil, err
 		}
@@ -109,7 +109,7 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 	if err != nil {
 		return nil, storeError(err)
 	}
-	for _, f := range manifest.Files {
+	for _, f := range manifest.Shown() {
 		if picked(patterns, f.Name) {
 			outputs = append(outputs, Output{Name: f.Name, Size: f.Size, BLAKE3: f.Hash.String()})
 		}
@@ -127,7 +127,7 @@ func (c *Client) pickedNames(ctx context.Context, job Job, attempt *api.Attempt,
 	if err != nil {
 		return nil, storeError(err)
 	}
-	for _, f := range manifest.Files {
+	for _, f := range manifest.Shown() {
 		if picked(patterns, f.Name) {
 			names = append(names, f.Name)
 		}

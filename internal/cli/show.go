@@ -122,7 +122,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	for name, on := range map[string]bool{
 		streamFlag(program): program.Streams() && !program.StreamsUnasked(),
 
-		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
+		"--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--reuse": spec.GetReuse(), "--private": spec.GetPrivate(),
 		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(), "--whole-reads": program.GetWholeReads(),
 	} {
 		if on {
@@ -174,6 +174,7 @@ func describeJob(out *table, t target, job client.Job) {
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)
 	}
+	describeReused(out, job.Job)
 	for _, skipped := range job.GetSkipped() {
 		out.row("Left out", skipped.Describe())
 	}

@@ -144,6 +144,9 @@ func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, er
 		return blameUsage(err)
 	}
 	noteKeeping(cmd, task)
+	if found := describeReusable(task.GetReusable()); found != "" {
+		note(cmd, "Reuse: %s.", found)
+	}
 	for _, warning := range task.GetWarnings() {
 		note(cmd, "warning: %s", warning)
 	}
@@ -181,6 +184,7 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 	}
 	out.row("Job 0 runs", client.CommandLine(command))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
+	out.pair("Reuse", describeReusable(plan.GetReusable()))
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {
 		if warning != plan.GetReclaim() {

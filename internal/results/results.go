@@ -71,6 +71,7 @@ type Job struct {
 	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
 	// Resumed are the logs among them that go on from a save made on --save-signal, and may repeat or lack lines there.
 	Resumed []string `json:"resumed,omitempty"`
+	Reused  []Reused `json:"reused,omitempty"`
 }
 
 // File describes one of a job's files.
@@ -103,7 +104,7 @@ func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Jo
 		return entry
 	}
 	attempt := Attempt(job)
-	entry.MadeBy = attempt.GetId().GetTask()
+	entry.MadeBy, entry.Reused = attempt.GetId().GetTask(), ReusedBy(job)
 	for _, code := range lineage.GetCode() {
 		if code.GetTask() == entry.MadeBy {
 			entry.Sent = code.GetSent()

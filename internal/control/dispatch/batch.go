@@ -96,11 +96,11 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 		a.racesFrom = max(raced.usage.GetNextStep(), raced.id.Piece)
 		bound.Races, bound.RacesFrom = raced.id.Attempt, a.racesFrom
 	}
-	r.log(&queue.Op{Bind: &queue.Run{
-		Attempt:     bound,
-		Incarnation: p.id,
-		Resources:   api.NewResources(b.Resources),
-	}}, func(accepted bool) {
+	run := &queue.Run{Attempt: bound, Incarnation: p.id, Resources: api.NewResources(b.Resources)}
+	if r.Known(queue.Nights) {
+		run.Token, run.Personal = p.session.GetId(), p.session.GetOnlyUser() != ""
+	}
+	r.log(&queue.Op{Bind: run}, func(accepted bool) {
 		if accepted || a.logged {
 			r.metrics.bound.Inc()
 			return

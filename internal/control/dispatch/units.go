@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -52,6 +53,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		first, end := j.Steps.Reading(p.From + i)
 		u.Inputs[i].First, u.Inputs[i].End = uint32(first), uint32(end)
 	}
+	if u.Sparse = len(j.Plan.GetReused()) > 0; u.Sparse {
+		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return j.Spares(int(in.First), int(in.End)) })
+	}
 	if !p.Whole() {
 		u.Share = share(p)
 	}
@@ -84,6 +88,9 @@ func share(p *queue.Piece) float64 {
 	var own, all float64
 	for i, size := range j.Sizes {
 		first, end := j.Steps.Reading(i)
+		if j.Spares(first, end) {
+			continue
+		}
 		own += float64(size) * float64(max(min(end, int(p.End))-max(first, int(p.First)), 0)) / float64(end-first)
 		all += float64(size)
 	}

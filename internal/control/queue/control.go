@@ -236,6 +236,9 @@ func (s *step) removeTask(id uint64) {
 	s.Delete(lineageKey(id))
 	s.Delete(listKeys(info.GetUser()).U64(^id))
 	s.Delete(listKeys("").U64(^id))
+	if info.Reuses() {
+		s.Delete(recipeKeys(info.GetRecipe()).U64(^id))
+	}
 	s.DeleteAll(plansKey(id))
 	s.DeleteAll(changingKeys(id))
 }

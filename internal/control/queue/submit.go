@@ -202,6 +202,9 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	s.Set(openKeys().U64(id), nil)
 	s.Set(listKeys(info.GetUser()).U64(^id), nil)
 	s.Set(listKeys("").U64(^id), nil)
+	if info.Reuses() {
+		s.Set(recipeKeys(info.GetRecipe()).U64(^id), nil)
+	}
 	s.Set(waitTimer.key(s.age, id), nil)
 	if info.GetKey() != "" {
 		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal(), Intent: info.GetIntent()})

@@ -213,7 +213,7 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	if j.RanIn != nil {
 		s.stager.Ended(j, j.RanIn)
 	}
-	if finished != nil && finished.Computed > 0 {
+	if finished != nil && finished.Computed > 0 && !j.Copies() {
 		s.state.LearnSpeed(r, finished.Computed)
 		s.learn(j, finished)
 		if j.Share < 1 {

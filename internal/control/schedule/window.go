@@ -155,12 +155,12 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	j := &state.Job{
 		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Inputs: make([]state.Input, len(spec.Inputs)),
 		Need:  state.Size{Resources: spec.Needs.Max(f.Class.Slot), MachineDisk: t.MachineDisk(spec.Needs.Disk), Time: spec.Needs.Time},
-		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room},
+		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room, Sparse: spec.Sparse},
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
 		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
 	j.Columns = g.Selection(j)
-	if !g.Planned() {
+	if !g.Planned() || j.Copies() {
 		j.CutFrom = j.End
 	}
 	for i, in := range spec.Inputs {

@@ -68,7 +68,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 				return err
 			}
 			var names []string
-			for _, f := range manifest.Files {
+			for _, f := range manifest.Shown() {
 				names = append(names, f.Name)
 				if picked, err := budget.Match(ctx, func() bool { return pick(o, f.Name) }); err != nil {
 					return err

@@ -122,8 +122,12 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, svc.Datasets.NewWarmth(), map[uint64]uint64{}
 		var first *queue.Plan
 		t := &draft{info: info, r: r, leave: leave}
+		take := t.checkInputs
+		if frozen.GetReuse() && len(frozen.GetInputTasks()) == 0 { // outputs have no ids until their reader starts
+			take = t.add
+		}
 		emit := func(plan *queue.Plan) error {
-			if err := t.checkInputs(plan); err != nil {
+			if err := take(plan); err != nil {
 				return err
 			}
 			risk.add(plan)
@@ -156,6 +160,11 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		}
 		if err := svc.resolveSoftware(ctx, r, info); err != nil {
 			return nil, err
+		}
+		if err := t.planReuse(ctx, r, svc.Directory(), svc.Known); err != nil {
+			return nil, err
+		} else if info.GetTotal() > 0 {
+			resp.Reusable = t.reusable
 		}
 		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.Total(ctx)
 		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()

@@ -160,7 +160,10 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 	}
 	err = t.splitSources(sources, t.add)
 	t.info.MaySkip = queue.Allowance(spec, t.steps)
-	return err
+	if err != nil {
+		return err
+	}
+	return svc.replanReuse(ctx, t)
 }
 
 func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {

@@ -58,7 +58,8 @@ type draft struct {
 	r         pebble.Reader // the snapshot that it is planned from
 	inherited *api.Lineage
 	steps     uint64 // counted only if a share of them may fail
-	partial   bool   // some outputs of its sources have been removed
+	reusable  *api.Reusable
+	partial   bool // some outputs of its sources have been removed
 
 	maxQueued, maxQueuedPerUser uint64 // the limits under which it is logged, or starts
 }
@@ -149,6 +150,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		if err := cmp.Or(svc.hideMerge(r, t.info), setPriority(r, t.info, svc.Known), svc.delivery.Arrange(ctx, r, t.info)); err != nil {
 			return earlier, err
 		}
+		if err := t.planReuse(ctx, r, svc.Directory(), svc.Known); err != nil {
+			return earlier, err
+		}
 		if len(t.info.GetAwaits()) > 0 { // or it would make room for the next like it
 			room = svc.Queue.Room
 		}
@@ -208,8 +212,9 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	}
 	risk := &risk{spec: frozen}
 	var warnings []string
+	planned := &draft{}
 	result, err := svc.submit(ctx, req.GetKey(), digest, svc.Queue.Room, func(r pebble.Reader, t *draft) error {
-		t.info.Spec = frozen
+		planned, t.info.Spec = t, frozen
 		for _, job := range spec.GetJobs() {
 			if err := svc.checkSites(job.GetNeeds()); err != nil {
 				return err
@@ -232,7 +237,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	if err == nil && result.Repeat {
 		warnings, err = svc.firstWarnings(result.ID)
 	}
-	return svc.delivery.Announce(&api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}), err
+	return svc.delivery.Announce(&api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat, Reusable: planned.reusable}), err
 }
 
 // splitTask freezes a spec's datasets into the draft, and calls emit with each job.

@@ -248,9 +248,10 @@ func (t *trip) carry(ctx context.Context, c *api.Consignment, out *api.Consigned
 		return nil, err
 	}
 	t.moved()
-	out.Files = m.Proto().GetMembers()
+	out.Files = nil
 	var files []destination.File
-	for _, f := range m.Files {
+	for _, f := range m.Shown() {
+		out.Files = append(out.Files, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:], Executable: f.Executable})
 		file := destination.File{File: f, Open: func() (io.ReadCloser, error) {
 			if f.Size == 0 {
 				return http.NoBody, nil

@@ -157,7 +157,7 @@ def map(
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
-        options: Those of `submit` that apply, such as `memory`, `after` and `skip_failed`.
+        options: Those of `submit` that apply, such as `memory`, `after`, `reuse` and `skip_failed`.
     """
     from tess import checking, sending
 
@@ -190,7 +190,7 @@ def map(
     given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     given["columns"] = _hint(names)
-    application, contents = parcel.write(work, sent, repeatable=bool(options.get("key")))
+    application, contents = parcel.write(work, sent, repeatable=bool(options.get("key") or options.get("reuse")))
     if setup:  # only now, since a job runs it on what was sent
         setup()
     caller = checking.Caller(contents, options.get("env", {}))

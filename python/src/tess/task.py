@@ -145,6 +145,7 @@ class Inputs(Needs, total=False):
     gather: bool
     skip_failed: int | str
     no_hold: bool
+    reuse: bool
     private: bool
 
 

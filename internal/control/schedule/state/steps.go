@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"example.org/tess/internal/control/schedule/spec"
 )
@@ -13,6 +14,7 @@ type Steps struct {
 	End     uint32
 	All     uint32  // of the whole job
 	CutFrom uint32  // the first at which it may be cut
+	Sparse  bool    // as in spec.Job
 	Share   float32 // of the whole job's run time
 	Room    int64   // the part of its disk that is for its inputs
 }
@@ -22,6 +24,9 @@ const MaxCuts = 127
 
 // Divisible reports whether j may be cut.
 func (j *Job) Divisible() bool { return j.CutFrom < j.End }
+
+// Copies reports whether all of j's steps are reused. It is then not worth cutting, and tells nothing of how long others take.
+func (j *Job) Copies() bool { return j.Sparse && len(j.Inputs) == 0 }
 
 // Merge reports whether j joins the parts of a job's pieces.
 func (j *Job) Merge() bool { return j.All > 0 && j.ID.Piece == j.All }
@@ -53,7 +58,7 @@ func (j *Job) Part(first, end uint32) float64 {
 
 // LongestStep is the share of j's run time that the longest of its steps is expected to take.
 func (j *Job) LongestStep() float64 {
-	if n := len(j.Inputs); n == 0 || j.Inputs[0].End == j.Inputs[n-1].End { // all its steps are alike
+	if n := len(j.Inputs); n == 0 || !j.Sparse && j.Inputs[0].End == j.Inputs[n-1].End { // all its steps are alike
 		return 1 / float64(max(j.End-j.Next, 1))
 	}
 	var most float64
@@ -73,7 +78,7 @@ func (j *Job) CutAfter(first uint32, part float64) uint32 {
 	want, stride := part*j.BytesOf(j.Next, j.End), j.Stride()
 	at := first + uint32(min(math.Round(want), float64(j.End)))
 	switch n := len(j.Inputs); {
-	case n > 0 && j.Inputs[0].End == j.Inputs[n-1].End: // all its steps are alike
+	case n > 0 && !j.Sparse && j.Inputs[0].End == j.Inputs[n-1].End: // all its steps are alike
 		at = first + uint32(math.Round(min(part, 1)*float64(j.End-j.Next)))
 	case n > 0:
 		at = j.End
@@ -87,7 +92,24 @@ func (j *Job) CutAfter(first uint32, part float64) uint32 {
 		}
 	}
 	at = max(at-min(at, stride/2), first+1, j.CutFrom)
+	if j.Sparse {
+		return j.cutSparse(first, at)
+	}
 	return min((at+stride-1)/stride*stride, j.End)
+}
+
+// cutSparse moves a cut so that there is work on both sides of it, and so that it divides no input whose steps are reused.
+func (j *Job) cutSparse(first, at uint32) uint32 {
+	after := func(step uint32) int { return slices.IndexFunc(j.Inputs, func(in Input) bool { return in.End > step }) }
+	i, stride := after(first), j.Stride()
+	if i < 0 {
+		return j.End
+	}
+	at = (max(at, j.Inputs[i].First+1) + stride - 1) / stride * stride
+	if i = after(at); i < 0 {
+		return j.End
+	}
+	return min(max(at, j.Inputs[i].First), j.End)
 }
 
 // HeldRun returns the first run of j's steps that r holds the inputs of, and that may be cut out. It is empty if there is none.
@@ -130,7 +152,7 @@ func (j *Job) Piece(first, end uint32) spec.Job {
 		ID: j.ID, Estimate: j.Features.Estimate, Saves: j.Saves, Avoid: j.Avoid, Outgrew: j.Outgrew, Missed: j.Missed, AvoidsUntil: j.AvoidsUntil,
 		Needs: spec.Needs{Resources: j.Need.WithDisk(j.Need.Disk - j.Room), Tags: j.Class.Tags},
 		End:   end, Steps: j.All, Next: max(first, j.Next), CutFrom: max(first+1, j.CutFrom), Share: float64(j.Share) * part,
-		Interrupted: int(j.Earlier), Preempted: int(j.Preempted), Starved: j.Starved, ReturnLeases: j.ReturnLeases,
+		Interrupted: int(j.Earlier), Preempted: int(j.Preempted), Sparse: j.Sparse, Starved: j.Starved, ReturnLeases: j.ReturnLeases,
 	}
 	unit.ID.Piece = first
 	if first == j.ID.Piece && j.Resume != nil {

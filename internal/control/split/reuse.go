@@ -1,0 +1,23 @@
+package split
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+// CheckRepeats refuses --reuse for a job that is known to depend on more than tess can compare.
+func CheckRepeats(spec *api.TaskSpec, plan *queue.Plan) error {
+	p := spec.GetProgram()
+	mounts := func(tag string) bool { return strings.HasPrefix(tag, api.CVMFSTag) }
+	namesTask := func(word string) bool { return strings.Contains(word, "TESS_TASK") }
+	switch {
+	case p.GetImagePath() != "" || slices.ContainsFunc(slices.Concat(spec.GetNeeds().GetTags(), plan.GetNeeds().GetTags()), mounts):
+		return invalid("--reuse cannot go with --cvmfs, or an image there: tess cannot tell whether those files have changed. Use --software, or an image of your own")
+	case slices.ContainsFunc(slices.Concat(p.GetCommand(), plan.GetArgs(), p.GetMerge()), namesTask):
+		return invalid("--reuse cannot go with a command that uses TESS_TASK, which is never the same in two tasks")
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/reuse"
+	"example.org/tess/internal/control/split"
+)
+
+// planReuse adds to the jobs of a draft that asks for it what they may take from committed ones.
+func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory, known func(uint32) bool) (err error) {
+	if !t.info.GetSpec().GetReuse() {
+		return nil
+	} else if !known(queue.Nights) {
+		return frontend.ErrUpgrading
+	}
+	const many = 10_000
+	if t.info.GetTotal() > many { // jobs that have nothing of their own take no room in a plan
+		if err := t.awaitLargeTurn(); err != nil {
+			return err
+		}
+	}
+	pages := t.pager.Take()
+	task := reuse.Task{Info: t.info, Again: t.info.GetRetryOf() != 0 && !t.info.GetUnplanned()}
+	task.Plans = func(fn func(*queue.Plan) error) error {
+		return queue.EachPlan(pages, t.info.GetSpan(), func(plan *queue.Plan) error {
+			if t.seal.Lacks(plan.GetJob()) {
+				return nil
+			}
+			return fn(plan)
+		})
+	}
+	t.reusable, err = reuse.Plan(ctx, r, d.GetRevoked(), task, func(plan *queue.Plan) error {
+		return cmp.Or(split.CheckRepeats(t.info.GetSpec(), plan), t.pager.Add(plan))
+	})
+	if t.info.GetUnplanned() {
+		t.reusable = nil
+	}
+	return err
+}
+
+// replanReuse is planReuse for a task that starts, once its inputs are in the catalogue.
+func (svc *Service) replanReuse(ctx context.Context, t *draft) error {
+	if !t.info.Reuses() {
+		return nil
+	}
+	recipe := t.info.GetRecipe() // under which it is filed, and which another release may work out differently
+	_, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (bool, error) { return true, t.planReuse(ctx, r, svc.Directory(), svc.Known) })
+	t.info.Recipe = recipe
+	return err
+}
