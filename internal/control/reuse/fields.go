@@ -22,7 +22,7 @@ const (
 // A pilot knows nothing of a job but its binding, so a key of all of that misses nothing. For this to hold, whatever a
 // step can see must be set by binding.Builder.Describe, and not later. A field that nobody has listed is in every key,
 // which is safe but may prevent all reuse, so a test asks for a line here.
-var classes = map[protoreflect.Name]map[class]string{
+var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals // never changed
 	"TaskSpec": {
 		step: "program needs",
 		ignored: "bundle image software " + // by their content: see treesOf
@@ -65,7 +65,7 @@ type field struct {
 	class class
 }
 
-var classified sync.Map // by message descriptor
+var classified sync.Map //nolint:gochecknoglobals // what classes says of each message descriptor
 
 func fieldsOf(m protoreflect.MessageDescriptor) []field {
 	known, _ := classified.Load(m)
