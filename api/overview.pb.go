@@ -388,6 +388,7 @@ type SiteState struct {
 	Unisolated    uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                                             // of its pilots, those that cannot isolate jobs
 	Versions      map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                       // how many of its pilots run each
 	BusyPilots    map[string]uint32      `protobuf:"bytes,23,rep,name=busy_pilots,json=busyPilots,proto3" json:"busy_pilots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // those that have a job, by the region whose relays they use
+	Lost          []*LostPilot           `protobuf:"bytes,150,rep,name=lost,proto3" json:"lost,omitempty"`                                                                                                         // the last few that fell silent without notice and have not returned, newest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -492,6 +493,81 @@ func (x *SiteState) GetBusyPilots() map[string]uint32 {
 	return nil
 }
 
+func (x *SiteState) GetLost() []*LostPilot {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+type LostPilot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	HeardMs       int64                  `protobuf:"varint,3,opt,name=heard_ms,json=heardMs,proto3" json:"heard_ms,omitempty"`
+	Attempts      uint32                 `protobuf:"varint,4,opt,name=attempts,proto3" json:"attempts,omitempty"` // that it had
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostPilot) Reset() {
+	*x = LostPilot{}
+	mi := &file_api_overview_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostPilot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostPilot) ProtoMessage() {}
+
+func (x *LostPilot) ProtoReflect() protoreflect.Message {
+	mi := &file_api_overview_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostPilot.ProtoReflect.Descriptor instead.
+func (*LostPilot) Descriptor() ([]byte, []int) {
+	return file_api_overview_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LostPilot) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *LostPilot) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *LostPilot) GetHeardMs() int64 {
+	if x != nil {
+		return x.HeardMs
+	}
+	return 0
+}
+
+func (x *LostPilot) GetAttempts() uint32 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
 type NodeState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -503,7 +579,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_api_overview_proto_msgTypes[5]
+	mi := &file_api_overview_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +591,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_overview_proto_msgTypes[5]
+	mi := &file_api_overview_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +604,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_api_overview_proto_rawDescGZIP(), []int{5}
+	return file_api_overview_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeState) GetNode() *Node {
@@ -594,7 +670,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x10.tess.v1.TrafficR\x05value:\x028\x01\"O\n" +
 	"\aTraffic\x12!\n" +
 	"\forigin_bytes\x18\x01 \x01(\x03R\voriginBytes\x12!\n" +
-	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xd9\x03\n" +
+	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\x82\x04\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -609,13 +685,19 @@ const file_api_overview_proto_rawDesc = "" +
 	"unisolated\x12<\n" +
 	"\bversions\x18\x16 \x03(\v2 .tess.v1.SiteState.VersionsEntryR\bversions\x12C\n" +
 	"\vbusy_pilots\x18\x17 \x03(\v2\".tess.v1.SiteState.BusyPilotsEntryR\n" +
-	"busyPilots\x1a;\n" +
+	"busyPilots\x12'\n" +
+	"\x04lost\x18\x96\x01 \x03(\v2\x12.tess.v1.LostPilotR\x04lost\x1a;\n" +
 	"\rVersionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a=\n" +
 	"\x0fBusyPilotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"j\n" +
+	"\tLostPilot\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x19\n" +
+	"\bheard_ms\x18\x03 \x01(\x03R\aheardMs\x12\x1a\n" +
+	"\battempts\x18\x04 \x01(\rR\battempts\"k\n" +
 	"\tNodeState\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.tess.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12+\n" +
@@ -635,39 +717,41 @@ func file_api_overview_proto_rawDescGZIP() []byte {
 	return file_api_overview_proto_rawDescData
 }
 
-var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_overview_proto_goTypes = []any{
 	(*GridRequest)(nil), // 0: tess.v1.GridRequest
 	(*GridState)(nil),   // 1: tess.v1.GridState
 	(*RegionState)(nil), // 2: tess.v1.RegionState
 	(*Traffic)(nil),     // 3: tess.v1.Traffic
 	(*SiteState)(nil),   // 4: tess.v1.SiteState
-	(*NodeState)(nil),   // 5: tess.v1.NodeState
-	nil,                 // 6: tess.v1.GridState.SlowForPilotsEntry
-	nil,                 // 7: tess.v1.RegionState.CachesEntry
-	nil,                 // 8: tess.v1.SiteState.VersionsEntry
-	nil,                 // 9: tess.v1.SiteState.BusyPilotsEntry
-	(*Node)(nil),        // 10: tess.v1.Node
-	(*NodeStatus)(nil),  // 11: tess.v1.NodeStatus
+	(*LostPilot)(nil),   // 5: tess.v1.LostPilot
+	(*NodeState)(nil),   // 6: tess.v1.NodeState
+	nil,                 // 7: tess.v1.GridState.SlowForPilotsEntry
+	nil,                 // 8: tess.v1.RegionState.CachesEntry
+	nil,                 // 9: tess.v1.SiteState.VersionsEntry
+	nil,                 // 10: tess.v1.SiteState.BusyPilotsEntry
+	(*Node)(nil),        // 11: tess.v1.Node
+	(*NodeStatus)(nil),  // 12: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
 	4,  // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
-	5,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
-	6,  // 3: tess.v1.GridState.slow_for_pilots:type_name -> tess.v1.GridState.SlowForPilotsEntry
-	7,  // 4: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
-	8,  // 5: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	9,  // 6: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
-	10, // 7: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	11, // 8: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	3,  // 9: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
-	0,  // 10: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1,  // 11: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
+	7,  // 3: tess.v1.GridState.slow_for_pilots:type_name -> tess.v1.GridState.SlowForPilotsEntry
+	8,  // 4: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
+	9,  // 5: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	10, // 6: tess.v1.SiteState.busy_pilots:type_name -> tess.v1.SiteState.BusyPilotsEntry
+	5,  // 7: tess.v1.SiteState.lost:type_name -> tess.v1.LostPilot
+	11, // 8: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	12, // 9: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3,  // 10: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0,  // 11: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	1,  // 12: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -682,7 +766,7 @@ func file_api_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_overview_proto_rawDesc), len(file_api_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1573,8 +1573,16 @@ type TaskStatus struct {
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"` // left out of committed jobs, and once it is done, those of failed jobs too
 	Deliveries     []*DeliveryStatus      `protobuf:"bytes,270,rep,name=deliveries,proto3" json:"deliveries,omitempty"`                         // a retry has those of its first task
 	Expiry         *Expiry                `protobuf:"bytes,271,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rest count finished steps of jobs that have yet to commit too. In a task of over 128 jobs they are estimated from some.
+	Progress      float64  `protobuf:"fixed64,150,opt,name=progress,proto3" json:"progress,omitempty"`                   // from 0 to 1, by steps, or with `entries` by the bytes that those stand for; 1 only when it is done
+	EtaS          *float64 `protobuf:"fixed64,151,opt,name=eta_s,json=etaS,proto3,oneof" json:"eta_s,omitempty"`         // until it is done, if it keeps the slots that it has; unset if nothing tells
+	StepsDone     uint64   `protobuf:"varint,152,opt,name=steps_done,json=stepsDone,proto3" json:"steps_done,omitempty"` // this and the next are 0 if every job is one step, or goes by entries
+	Steps         uint64   `protobuf:"varint,153,opt,name=steps,proto3" json:"steps,omitempty"`
+	EntriesDone   uint64   `protobuf:"varint,154,opt,name=entries_done,json=entriesDone,proto3" json:"entries_done,omitempty"`
+	PerS          float64  `protobuf:"fixed64,155,opt,name=per_s,json=perS,proto3" json:"per_s,omitempty"` // entries a second if it goes by those, or else steps; 0 if nothing tells
+	Retrying      uint32   `protobuf:"varint,156,opt,name=retrying,proto3" json:"retrying,omitempty"`      // at least so many queued and running jobs have used a try
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TaskStatus) Reset() {
@@ -1782,6 +1790,55 @@ func (x *TaskStatus) GetExpiry() *Expiry {
 	return nil
 }
 
+func (x *TaskStatus) GetProgress() float64 {
+	if x != nil {
+		return x.Progress
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetEtaS() float64 {
+	if x != nil && x.EtaS != nil {
+		return *x.EtaS
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetStepsDone() uint64 {
+	if x != nil {
+		return x.StepsDone
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetEntriesDone() uint64 {
+	if x != nil {
+		return x.EntriesDone
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetPerS() float64 {
+	if x != nil {
+		return x.PerS
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetRetrying() uint32 {
+	if x != nil {
+		return x.Retrying
+	}
+	return 0
+}
+
 type ListTasksRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	AllUsers bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
@@ -1914,6 +1971,7 @@ type JobsRequest struct {
 	// Words that must each be the job's number or state, or be in an input's path, its dataset, an argument or a label as NAME=VALUE.
 	// A search reads a bounded number of jobs, so a page may be short, or empty, before the last.
 	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
+	WithPieces    bool   `protobuf:"varint,150,opt,name=with_pieces,json=withPieces,proto3" json:"with_pieces,omitempty"` // also say where the finished steps of jobs that have not committed may lie
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,14 +2048,23 @@ func (x *JobsRequest) GetSearch() string {
 	return ""
 }
 
+func (x *JobsRequest) GetWithPieces() bool {
+	if x != nil {
+		return x.WithPieces
+	}
+	return false
+}
+
 type JobsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Next          *uint32                `protobuf:"varint,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
-	Stores        []*Node                `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
-	Capabilities  map[uint64]string      `protobuf:"bytes,4,rep,name=capabilities,proto3" json:"capabilities,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by task: a store token that reads its objects
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Jobs             []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Next             *uint32                `protobuf:"varint,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	Stores           []*Node                `protobuf:"bytes,3,rep,name=stores,proto3" json:"stores,omitempty"`
+	Capabilities     map[uint64]string      `protobuf:"bytes,4,rep,name=capabilities,proto3" json:"capabilities,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                                   // by task: a store token that reads its objects
+	SaveCapabilities map[uint64]string      `protobuf:"bytes,150,rep,name=save_capabilities,json=saveCapabilities,proto3" json:"save_capabilities,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // with_pieces, by task: a data token that reads its saves and parts
+	Caches           []*Node                `protobuf:"bytes,151,rep,name=caches,proto3" json:"caches,omitempty"`                                                                                                                        // with_pieces: those of the regions that the pieces name
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobsResponse) Reset() {
@@ -2058,6 +2125,20 @@ func (x *JobsResponse) GetCapabilities() map[uint64]string {
 	return nil
 }
 
+func (x *JobsResponse) GetSaveCapabilities() map[uint64]string {
+	if x != nil {
+		return x.SaveCapabilities
+	}
+	return nil
+}
+
+func (x *JobsResponse) GetCaches() []*Node {
+	if x != nil {
+		return x.Caches
+	}
+	return nil
+}
+
 type Job struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Job           uint32                 `protobuf:"varint,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -2072,6 +2153,9 @@ type Job struct {
 	Removed       bool                   `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`                                                                     // its owner has removed its outputs
 	Skipped       []*Omission            `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"`                                                                      // steps that it committed without
 	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of its dataset
+	Pieces        []*BegunPiece          `protobuf:"bytes,150,rep,name=pieces,proto3" json:"pieces,omitempty"`                                                                       // with_pieces: in step order; no two share a step
+	InputSizes    []int64                `protobuf:"varint,151,rep,packed,name=input_sizes,json=inputSizes,proto3" json:"input_sizes,omitempty"`                                     // with_pieces
+	CountsIn      uint64                 `protobuf:"varint,152,opt,name=counts_in,json=countsIn,proto3" json:"counts_in,omitempty"`                                                  // with_pieces: the task or retry that has the job now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2274,104 @@ func (x *Job) GetMeta() map[string]string {
 	return nil
 }
 
+func (x *Job) GetPieces() []*BegunPiece {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *Job) GetInputSizes() []int64 {
+	if x != nil {
+		return x.InputSizes
+	}
+	return nil
+}
+
+func (x *Job) GetCountsIn() uint64 {
+	if x != nil {
+		return x.CountsIn
+	}
+	return 0
+}
+
+// BegunPiece is some of a job's steps, or all, that have been bound. A save may go on past end_step, and that rest does not count.
+type BegunPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // of its newest attempt
+	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
+	Part          *Part                  `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`       // once it is finished
+	Regions       []string               `protobuf:"bytes,4,rep,name=regions,proto3" json:"regions,omitempty"` // or else, where it may have saved
+	Oldest        uint32                 `protobuf:"varint,5,opt,name=oldest,proto3" json:"oldest,omitempty"`  // as in Resume
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BegunPiece) Reset() {
+	*x = BegunPiece{}
+	mi := &file_api_tasks_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BegunPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BegunPiece) ProtoMessage() {}
+
+func (x *BegunPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BegunPiece.ProtoReflect.Descriptor instead.
+func (*BegunPiece) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *BegunPiece) GetId() *AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *BegunPiece) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *BegunPiece) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *BegunPiece) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *BegunPiece) GetOldest() uint32 {
+	if x != nil {
+		return x.Oldest
+	}
+	return 0
+}
+
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -2216,7 +2398,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2228,7 +2410,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2241,7 +2423,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -2380,7 +2562,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2574,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2587,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -2436,7 +2618,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +2630,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +2643,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -2519,7 +2701,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2713,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2726,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2591,7 +2773,7 @@ type EqualInputs struct {
 
 func (x *EqualInputs) Reset() {
 	*x = EqualInputs{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2603,7 +2785,7 @@ func (x *EqualInputs) String() string {
 func (*EqualInputs) ProtoMessage() {}
 
 func (x *EqualInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2616,7 +2798,7 @@ func (x *EqualInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
 func (*EqualInputs) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EqualInputs) GetTask() uint64 {
@@ -2688,7 +2870,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2700,7 +2882,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2713,7 +2895,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2794,13 +2976,14 @@ type Omission struct {
 	Step          *uint32                `protobuf:"varint,3,opt,name=step,proto3,oneof" json:"step,omitempty"` // counted from 0
 	Inputs        []string               `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	Sample        float64                `protobuf:"fixed64,150,opt,name=sample,proto3" json:"sample,omitempty"` // if set, the task ran only this share of each file's entries
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +2995,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3008,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2863,6 +3046,13 @@ func (x *Omission) GetReason() string {
 	return ""
 }
 
+func (x *Omission) GetSample() float64 {
+	if x != nil {
+		return x.Sample
+	}
+	return 0
+}
+
 type WhyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -2873,7 +3063,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +3075,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +3088,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2924,7 +3114,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3126,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3139,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2980,7 +3170,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3182,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3195,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -3111,7 +3301,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3123,7 +3313,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3136,7 +3326,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -3178,7 +3368,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3380,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3393,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -3236,7 +3426,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3248,7 +3438,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3261,7 +3451,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -3287,7 +3477,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3299,7 +3489,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3312,7 +3502,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UsageRow) GetName() string {
@@ -3376,7 +3566,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3388,7 +3578,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3401,7 +3591,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3442,7 +3632,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3644,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3657,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3497,7 +3687,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3699,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3712,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Visit) GetUser() string {
@@ -3590,7 +3780,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3792,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3805,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3762,7 +3952,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3964,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3977,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Dataset) GetName() string {
@@ -3872,7 +4062,7 @@ type ShareDatasetRequest struct {
 
 func (x *ShareDatasetRequest) Reset() {
 	*x = ShareDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3884,7 +4074,7 @@ func (x *ShareDatasetRequest) String() string {
 func (*ShareDatasetRequest) ProtoMessage() {}
 
 func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3897,7 +4087,7 @@ func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShareDatasetRequest) GetName() string {
@@ -3937,7 +4127,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3949,7 +4139,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3962,7 +4152,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -3982,7 +4172,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3994,7 +4184,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4007,7 +4197,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -4033,7 +4223,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4045,7 +4235,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4058,7 +4248,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -4083,7 +4273,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4095,7 +4285,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4298,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -4163,7 +4353,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4175,7 +4365,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4188,7 +4378,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -4215,7 +4405,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4227,7 +4417,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4240,7 +4430,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -4267,7 +4457,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4469,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4482,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4318,7 +4508,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4330,7 +4520,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4343,7 +4533,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4361,7 +4551,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4563,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4576,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 type ListDatasetsResponse struct {
@@ -4398,7 +4588,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4410,7 +4600,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4423,7 +4613,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4444,7 +4634,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4456,7 +4646,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4469,7 +4659,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4505,7 +4695,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4517,7 +4707,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4530,7 +4720,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4572,7 +4762,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4774,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4787,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4631,7 +4821,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +4833,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +4846,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4685,7 +4875,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4697,7 +4887,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4710,7 +4900,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4750,7 +4940,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4762,7 +4952,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4775,7 +4965,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -4794,7 +4984,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4996,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +5009,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -4838,7 +5028,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4850,7 +5040,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4863,7 +5053,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -4882,7 +5072,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5084,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5097,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -4927,7 +5117,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4939,7 +5129,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4952,7 +5142,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -4977,7 +5167,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4989,7 +5179,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5002,7 +5192,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 type TombstonesRequest struct {
@@ -5015,7 +5205,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5027,7 +5217,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5040,7 +5230,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+	return file_api_tasks_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -5067,7 +5257,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5079,7 +5269,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5092,7 +5282,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{67}
+	return file_api_tasks_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5264,7 +5454,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\afailure\x18\xb6\x02 \x01(\v2\x10.tess.v1.AttemptR\afailure\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xe8\x05\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xb8\a\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -5294,7 +5484,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"deliveries\x18\x8e\x02 \x03(\v2\x17.tess.v1.DeliveryStatusR\n" +
 	"deliveries\x12(\n" +
-	"\x06expiry\x18\x8f\x02 \x01(\v2\x0f.tess.v1.ExpiryR\x06expiry\"u\n" +
+	"\x06expiry\x18\x8f\x02 \x01(\v2\x0f.tess.v1.ExpiryR\x06expiry\x12\x1b\n" +
+	"\bprogress\x18\x96\x01 \x01(\x01R\bprogress\x12\x19\n" +
+	"\x05eta_s\x18\x97\x01 \x01(\x01H\x00R\x04etaS\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"steps_done\x18\x98\x01 \x01(\x04R\tstepsDone\x12\x15\n" +
+	"\x05steps\x18\x99\x01 \x01(\x04R\x05steps\x12\"\n" +
+	"\fentries_done\x18\x9a\x01 \x01(\x04R\ventriesDone\x12\x14\n" +
+	"\x05per_s\x18\x9b\x01 \x01(\x01R\x04perS\x12\x1b\n" +
+	"\bretrying\x18\x9c\x01 \x01(\rR\bretryingB\b\n" +
+	"\x06_eta_s\"u\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
@@ -5303,23 +5502,30 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11ListTasksResponse\x12)\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x13.tess.v1.TaskStatusR\x05tasks\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
-	"nextBefore\"\xa0\x01\n" +
+	"nextBefore\"\xc2\x01\n" +
 	"\vJobsRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
 	"\x0ewithout_inputs\x18\x05 \x01(\bR\rwithoutInputs\x12\x16\n" +
-	"\x06search\x18\x14 \x01(\tR\x06search\"\x87\x02\n" +
+	"\x06search\x18\x14 \x01(\tR\x06search\x12 \n" +
+	"\vwith_pieces\x18\x96\x01 \x01(\bR\n" +
+	"withPieces\"\xcf\x03\n" +
 	"\fJobsResponse\x12 \n" +
 	"\x04jobs\x18\x01 \x03(\v2\f.tess.v1.JobR\x04jobs\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12%\n" +
 	"\x06stores\x18\x03 \x03(\v2\r.tess.v1.NodeR\x06stores\x12K\n" +
-	"\fcapabilities\x18\x04 \x03(\v2'.tess.v1.JobsResponse.CapabilitiesEntryR\fcapabilities\x1a?\n" +
+	"\fcapabilities\x18\x04 \x03(\v2'.tess.v1.JobsResponse.CapabilitiesEntryR\fcapabilities\x12Y\n" +
+	"\x11save_capabilities\x18\x96\x01 \x03(\v2+.tess.v1.JobsResponse.SaveCapabilitiesEntryR\x10saveCapabilities\x12&\n" +
+	"\x06caches\x18\x97\x01 \x03(\v2\r.tess.v1.NodeR\x06caches\x1a?\n" +
 	"\x11CapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aC\n" +
+	"\x15SaveCapabilitiesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\xf7\x03\n" +
+	"\x05_next\"\xe5\x04\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -5333,13 +5539,24 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aremoved\x18\n" +
 	" \x01(\bR\aremoved\x12+\n" +
 	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x12+\n" +
-	"\x04meta\x18\xac\x02 \x03(\v2\x16.tess.v1.Job.MetaEntryR\x04meta\x1a9\n" +
+	"\x04meta\x18\xac\x02 \x03(\v2\x16.tess.v1.Job.MetaEntryR\x04meta\x12,\n" +
+	"\x06pieces\x18\x96\x01 \x03(\v2\x13.tess.v1.BegunPieceR\x06pieces\x12 \n" +
+	"\vinput_sizes\x18\x97\x01 \x03(\x03R\n" +
+	"inputSizes\x12\x1c\n" +
+	"\tcounts_in\x18\x98\x01 \x01(\x04R\bcountsIn\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa0\x01\n" +
+	"\n" +
+	"BegunPiece\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\x12!\n" +
+	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12\x18\n" +
+	"\aregions\x18\x04 \x03(\tR\aregions\x12\x16\n" +
+	"\x06oldest\x18\x05 \x01(\rR\x06oldest\"\x95\x04\n" +
 	"\aAttempt\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -5395,13 +5612,14 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tcommitted\x18\a \x01(\rR\tcommitted\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x14\n" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12\x18\n" +
-	"\areaders\x18= \x03(\tR\areaders\"\x8f\x01\n" +
+	"\areaders\x18= \x03(\tR\areaders\"\xa8\x01\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01\x12\x17\n" +
 	"\x04step\x18\x03 \x01(\rH\x01R\x04step\x88\x01\x01\x12\x16\n" +
 	"\x06inputs\x18\x04 \x03(\tR\x06inputs\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reasonB\x06\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason\x12\x17\n" +
+	"\x06sample\x18\x96\x01 \x01(\x01R\x06sampleB\x06\n" +
 	"\x04_jobB\a\n" +
 	"\x05_step\"?\n" +
 	"\n" +
@@ -5635,7 +5853,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 80)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -5662,220 +5880,228 @@ var file_api_tasks_proto_goTypes = []any{
 	(*JobsRequest)(nil),          // 22: tess.v1.JobsRequest
 	(*JobsResponse)(nil),         // 23: tess.v1.JobsResponse
 	(*Job)(nil),                  // 24: tess.v1.Job
-	(*Attempt)(nil),              // 25: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 26: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 27: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 28: tess.v1.Lineage
-	(*EqualInputs)(nil),          // 29: tess.v1.EqualInputs
-	(*Code)(nil),                 // 30: tess.v1.Code
-	(*Omission)(nil),             // 31: tess.v1.Omission
-	(*WhyRequest)(nil),           // 32: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 33: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 34: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 35: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 36: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 37: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 38: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 39: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 40: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 41: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 42: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 43: tess.v1.Dataset
-	(*ShareDatasetRequest)(nil),  // 44: tess.v1.ShareDatasetRequest
-	(*WarmDatasetRequest)(nil),   // 45: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 46: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 47: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 48: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 49: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 50: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 51: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 52: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 53: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 54: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 55: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 56: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 57: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 58: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 59: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 60: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 61: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 62: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 63: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 64: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 65: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 66: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 67: tess.v1.TombstonesResponse
-	nil,                          // 68: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 69: tess.v1.JobSpec.EnvEntry
-	nil,                          // 70: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 71: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 72: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 73: tess.v1.Job.LabelsEntry
-	nil,                          // 74: tess.v1.Job.MetaEntry
-	nil,                          // 75: tess.v1.AddDatasetRequest.MetaEntry
-	nil,                          // 76: tess.v1.Dataset.MetaEntry
-	nil,                          // 77: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 78: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 79: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 80: tess.v1.Program
-	(*Needs)(nil),                // 81: tess.v1.Needs
-	(*Keeping)(nil),              // 82: tess.v1.Keeping
-	(*Stored)(nil),               // 83: tess.v1.Stored
-	(*Manifest)(nil),             // 84: tess.v1.Manifest
-	(*Node)(nil),                 // 85: tess.v1.Node
-	(*Binding)(nil),              // 86: tess.v1.Binding
-	(*Directory)(nil),            // 87: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 88: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 89: tess.v1.Expiry
-	(*AttemptID)(nil),            // 90: tess.v1.AttemptID
-	(Outcome)(0),                 // 91: tess.v1.Outcome
-	(*Usage)(nil),                // 92: tess.v1.Usage
-	(Cause)(0),                   // 93: tess.v1.Cause
-	(*File)(nil),                 // 94: tess.v1.File
-	(*Input)(nil),                // 95: tess.v1.Input
+	(*BegunPiece)(nil),           // 25: tess.v1.BegunPiece
+	(*Attempt)(nil),              // 26: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 27: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 28: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 29: tess.v1.Lineage
+	(*EqualInputs)(nil),          // 30: tess.v1.EqualInputs
+	(*Code)(nil),                 // 31: tess.v1.Code
+	(*Omission)(nil),             // 32: tess.v1.Omission
+	(*WhyRequest)(nil),           // 33: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 34: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 35: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 36: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 37: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 38: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 39: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 40: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 41: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 42: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 43: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 44: tess.v1.Dataset
+	(*ShareDatasetRequest)(nil),  // 45: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 46: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 47: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 48: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 49: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 50: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 51: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 52: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 53: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 54: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 55: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 56: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 57: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 58: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 59: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 60: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 61: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 62: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 63: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 64: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 65: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 66: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 67: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 68: tess.v1.TombstonesResponse
+	nil,                          // 69: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 70: tess.v1.JobSpec.EnvEntry
+	nil,                          // 71: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 72: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 73: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 74: tess.v1.JobsResponse.SaveCapabilitiesEntry
+	nil,                          // 75: tess.v1.Job.LabelsEntry
+	nil,                          // 76: tess.v1.Job.MetaEntry
+	nil,                          // 77: tess.v1.AddDatasetRequest.MetaEntry
+	nil,                          // 78: tess.v1.Dataset.MetaEntry
+	nil,                          // 79: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 80: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 81: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 82: tess.v1.Program
+	(*Needs)(nil),                // 83: tess.v1.Needs
+	(*Keeping)(nil),              // 84: tess.v1.Keeping
+	(*Stored)(nil),               // 85: tess.v1.Stored
+	(*Manifest)(nil),             // 86: tess.v1.Manifest
+	(*Node)(nil),                 // 87: tess.v1.Node
+	(*Binding)(nil),              // 88: tess.v1.Binding
+	(*Directory)(nil),            // 89: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 90: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 91: tess.v1.Expiry
+	(*AttemptID)(nil),            // 92: tess.v1.AttemptID
+	(*Part)(nil),                 // 93: tess.v1.Part
+	(Outcome)(0),                 // 94: tess.v1.Outcome
+	(*Usage)(nil),                // 95: tess.v1.Usage
+	(Cause)(0),                   // 96: tess.v1.Cause
+	(*File)(nil),                 // 97: tess.v1.File
+	(*Input)(nil),                // 98: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	80,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	81,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	82,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	83,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	82,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	84,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
-	81,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	68,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	69,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	83,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	84,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	85,  // 14: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	83,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	69,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	70,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	85,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	86,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	87,  // 14: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 15: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 16: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 17: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 18: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 19: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	70,  // 20: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	86,  // 21: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	71,  // 20: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	88,  // 21: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 22: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	81,  // 23: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	83,  // 23: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 24: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 25: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	71,  // 26: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	82,  // 27: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	86,  // 28: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	87,  // 29: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	25,  // 30: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
-	88,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	89,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	72,  // 26: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	84,  // 27: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	88,  // 28: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	89,  // 29: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	26,  // 30: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
+	90,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	91,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	19,  // 33: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	24,  // 34: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	85,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	72,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	25,  // 37: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	73,  // 38: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	31,  // 39: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	74,  // 40: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
-	90,  // 41: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	91,  // 42: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	92,  // 43: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	83,  // 44: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	93,  // 45: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	19,  // 46: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 47: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	4,   // 48: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	85,  // 49: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	28,  // 50: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	30,  // 51: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	31,  // 52: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	29,  // 53: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	81,  // 54: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 55: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	38,  // 56: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	41,  // 57: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	90,  // 58: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	94,  // 59: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 60: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	94,  // 61: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	75,  // 62: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	76,  // 63: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	94,  // 64: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	77,  // 65: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	94,  // 66: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	94,  // 67: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	43,  // 68: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	43,  // 69: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	78,  // 70: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	94,  // 71: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	95,  // 72: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	87,  // 73: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	79,  // 74: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	90,  // 75: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	90,  // 76: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	64,  // 77: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	5,   // 78: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 79: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 80: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 81: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 82: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 83: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 84: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 85: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 86: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 87: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	26,  // 88: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	32,  // 89: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	34,  // 90: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	36,  // 91: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	39,  // 92: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	42,  // 93: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	46,  // 94: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44,  // 95: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	49,  // 96: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	47,  // 97: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	51,  // 98: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	53,  // 99: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	55,  // 100: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	45,  // 101: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	57,  // 102: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	59,  // 103: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	66,  // 104: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	63,  // 105: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	61,  // 106: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 107: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 108: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 109: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 110: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 111: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 112: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 113: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 114: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 115: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 116: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	27,  // 117: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	33,  // 118: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	35,  // 119: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	37,  // 120: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	40,  // 121: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	43,  // 122: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	43,  // 123: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	54,  // 124: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	50,  // 125: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	48,  // 126: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	52,  // 127: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	54,  // 128: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	56,  // 129: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	43,  // 130: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	58,  // 131: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	60,  // 132: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	67,  // 133: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	65,  // 134: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	62,  // 135: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	107, // [107:136] is the sub-list for method output_type
-	78,  // [78:107] is the sub-list for method input_type
-	78,  // [78:78] is the sub-list for extension type_name
-	78,  // [78:78] is the sub-list for extension extendee
-	0,   // [0:78] is the sub-list for field type_name
+	87,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	73,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	74,  // 37: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	87,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	26,  // 39: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	75,  // 40: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	32,  // 41: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	76,  // 42: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	25,  // 43: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
+	92,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	93,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	92,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	94,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	95,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	85,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	96,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	19,  // 51: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 52: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 53: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	87,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	29,  // 55: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	31,  // 56: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	32,  // 57: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	30,  // 58: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	83,  // 59: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 60: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	39,  // 61: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	42,  // 62: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	92,  // 63: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	97,  // 64: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 65: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	97,  // 66: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	77,  // 67: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	78,  // 68: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	97,  // 69: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	79,  // 70: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	97,  // 71: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	97,  // 72: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	44,  // 73: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	44,  // 74: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	80,  // 75: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	97,  // 76: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	98,  // 77: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	89,  // 78: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	81,  // 79: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	92,  // 80: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	92,  // 81: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	65,  // 82: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	5,   // 83: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 84: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 85: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 86: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 87: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 88: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 89: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 90: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 91: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 92: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 93: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	33,  // 94: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	35,  // 95: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	37,  // 96: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	40,  // 97: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	43,  // 98: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	47,  // 99: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45,  // 100: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	50,  // 101: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	48,  // 102: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	52,  // 103: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	54,  // 104: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	56,  // 105: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	46,  // 106: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	58,  // 107: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	60,  // 108: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	67,  // 109: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	64,  // 110: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	62,  // 111: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 112: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 113: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 114: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 115: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 116: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 117: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 118: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 119: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 120: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 121: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 122: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	34,  // 123: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	36,  // 124: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	38,  // 125: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	41,  // 126: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	44,  // 127: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	44,  // 128: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	55,  // 129: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	51,  // 130: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	49,  // 131: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	53,  // 132: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	55,  // 133: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	57,  // 134: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	44,  // 135: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	59,  // 136: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	61,  // 137: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	68,  // 138: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	66,  // 139: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	63,  // 140: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	112, // [112:141] is the sub-list for method output_type
+	83,  // [83:112] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -5888,17 +6114,18 @@ func file_api_tasks_proto_init() {
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[31].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[32].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[33].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[35].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   80,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -51,8 +51,11 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 	done.End = a.span.Claim(max(end, step+1))
 	if err == nil {
 		done.End, done.Outputs, err = a.runAllOr(ctx, step, done.End, limit)
+		done.Idle = new(a.counted.Idle(step, done.End))
+	}
+	if err == nil && a.counted.Covers(step) {
 		first, last := a.counted.Between(step, done.End)
-		done.Idle, done.Entries, done.Of = new(a.counted.Idle(step, done.End)), last-first, a.counted.Entries+a.counted.LeftOut
+		done.Entries, done.Of = last-first, new(a.counted.Entries+a.counted.LeftOut)
 	}
 	if err == nil && a.counted.IsPart(step, done.End) {
 		done.Copied, err = a.copiedTrees(ctx, step, done.Outputs)

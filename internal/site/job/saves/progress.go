@@ -30,8 +30,8 @@ type Finished struct {
 	Idle   *bool   `json:"idle,omitempty"`
 	Copied *Copied `json:"copied,omitempty"`
 	// With --entries: how many it covered, and how many its input has. An earlier release's save says neither.
-	Entries int64 `json:"entries,omitempty"`
-	Of      int64 `json:"of,omitempty"`
+	Entries int64  `json:"entries,omitempty"`
+	Of      *int64 `json:"of,omitempty"`
 	// As of its end, for going back to it:
 	Printed [2]int64      `json:"printed"` // on stdout and stderr
 	Ran     time.Duration `json:"ran_ns"`
