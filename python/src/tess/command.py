@@ -1,7 +1,9 @@
 """Calls to the `tess` command, which holds the rules for retries, failover, uploads and verification."""
 
 import re
+import shutil
 import subprocess
+import sysconfig
 import warnings
 
 
@@ -17,11 +19,16 @@ class Unavailable(Error):
     """The grid refused, or could not be reached, for 30 s."""
 
 
+def program() -> str:
+    """Return the command that pip installed with this package, or else that on PATH. A notebook's PATH may lack it."""
+    return shutil.which("tess", path=sysconfig.get_path("scripts")) or "tess"
+
+
 def run(*arguments: str, warn: str | None = None) -> str:
     """Return what the command prints. Its notes that follow the pattern `warn` become a warning."""
     try:
         done = subprocess.run(
-            ["tess", *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
+            [program(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
         )
     except FileNotFoundError:
         raise Error("the tess command is not on PATH") from None

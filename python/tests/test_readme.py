@@ -1,0 +1,31 @@
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import awkward as ak
+import numpy as np
+import uproot
+
+ROOT = Path(__file__).parents[2]
+
+
+def test_the_readmes_analysis(tmp_path):
+    blocks = re.findall(r"```\w+\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
+    start, analysis = (next(block for block in blocks if words in block) for words in ("tess up", "tess.map"))
+    (tmp_path / "data/dimuon").mkdir(parents=True)
+    pt = ak.unflatten(np.random.default_rng(1).exponential(20, 6000), 2)
+    for i in range(3):
+        with uproot.recreate(tmp_path / f"data/dimuon/{i}.root") as file:
+            file.mktree("Events", {"Muon_pt": "var * float64"}).extend({"Muon_pt": pt[i::3]})
+    (tmp_path / "analysis.py").write_text(analysis)
+    # A thin environment over this one stands for the user's, which would take long to upload.
+    subprocess.run(
+        [sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", tmp_path / "env"], check=True
+    )
+    start = start.partition("\n")[2].replace("--archive /data", '--archive data --mount "$BASE"')
+    script = f"trap 'tess down --dir grid >&2' EXIT\n{{ {start} }} >&2\nenv/bin/python analysis.py"
+    env = os.environ | {"CONDA_PREFIX": str(tmp_path / "env"), "BASE": sys.base_prefix}
+    printed = subprocess.check_output(["sh", "-ec", script], cwd=tmp_path, env=env, text=True)
+    assert printed.strip() == str(np.histogram(ak.flatten(pt).to_numpy(), bins=50, range=(0, 100))[0])
