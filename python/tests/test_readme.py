@@ -15,10 +15,10 @@ def test_the_readmes_analysis(tmp_path):
     blocks = re.findall(r"```\w+\n(.*?)```", (ROOT / "README.md").read_text(), re.DOTALL)
     start, analysis = (next(block for block in blocks if words in block) for words in ("tess up", "tess.map"))
     (tmp_path / "data/dimuon").mkdir(parents=True)
-    pt = ak.unflatten(np.random.default_rng(1).exponential(20, 6000), 2)
+    pt = ak.unflatten(np.random.default_rng(1).exponential(20, 3000), np.arange(3000) % 3)
     for i in range(3):
         with uproot.recreate(tmp_path / f"data/dimuon/{i}.root") as file:
-            file.mktree("Events", {"Muon_pt": "var * float64"}).extend({"Muon_pt": pt[i::3]})
+            file.mktree("Events", {"Muon_pt": "var * float64"}).extend({"Muon_pt": pt[1000 * i :][:1000]})
     (tmp_path / "analysis.py").write_text(analysis)
     # A thin environment over this one stands for the user's, which would take long to upload.
     subprocess.run(

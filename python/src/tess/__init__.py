@@ -3,16 +3,18 @@
     >>> task = tess.map(len, dataset="dimuon", tree="Events", columns=["nMuon"])
     >>> task.result()
 
-The package drives the `tess` command, which must be on PATH, and finds the grid as that does.
+The package drives the `tess` command, and finds the grid as that does.
 """
 
 from tess.command import Error, Unavailable, UsageError
+from tess.executor import Executor
 from tess.mapping import MapTask, Unchecked, map
 from tess.protocol import steps
 from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
 __all__ = [
     "Error",
+    "Executor",
     "MapTask",
     "Options",
     "Task",

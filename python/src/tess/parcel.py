@@ -22,7 +22,7 @@ import sys
 
 if sys.version_info[:2] != {version}:
     sys.exit("tess.map was called in Python %d.%d, and the job has %d.%d" % ({version} + sys.version_info[:2]))
-from tess.worker import main
+from tess.{module} import main
 
 main()
 """
@@ -49,26 +49,36 @@ class Work(NamedTuple):
         return self.fn(events)
 
 
-def write(work: Work, send: list[str], repeatable: bool) -> tuple[bytes, Any]:
-    """Return the application, and the sending.Sent that is in it."""
-    import cloudpickle  # here, so that a program that only calls steps() does not need it
-
-    from tess import sending
+def pickled(value: object, send: list[str], has_setup: bool, repeatable: bool = False) -> Any:
+    """Return the sending.Sent of a value."""
+    from tess import sending  # here, so that a program that only calls steps() does not need cloudpickle
 
     try:
-        sent = sending.dumps(work, send, repeatable, has_setup=work.setup is not None)
+        return sending.dumps(value, send, repeatable, has_setup)
     except (pickle.PicklingError, TypeError) as error:
         raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
+
+
+def write(work: Work, send: list[str], repeatable: bool) -> tuple[bytes, Any]:
+    """Return the application, and the sending.Sent that is in it."""
+    sent = pickled(work, send, work.setup is not None, repeatable)
     # Tracebacks quote the files that the functions came from.
     files = sorted({f.__code__.co_filename for f in list[Any](work) if hasattr(f, "__code__")})
     members = {"functions": sent.data, "sources": pickle.dumps({name: linecache.getlines(name) for name in files})}
-    members["__main__.py"] = MAIN.format(version=sys.version_info[:2]).encode()
+    return application("worker", members), sent
+
+
+def application(module: str, members: dict[str, bytes]) -> bytes:
+    """Return a zip application that has those members, and runs the main function of one of this package's modules."""
+    import cloudpickle
+
+    members = members | {"__main__.py": MAIN.format(version=sys.version_info[:2], module=module).encode()}
     for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
         members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
     with zipfile.ZipFile(out := io.BytesIO(), "w") as archive:
         for name, data in members.items():
             archive.writestr(zipfile.ZipInfo(name), data)
-    return out.getvalue(), sent
+    return out.getvalue()
 
 
 def _compiled(source: Path) -> bytes:

@@ -78,6 +78,7 @@ class _Builder:
 
     def __init__(self) -> None:
         self.scratch = os.path.realpath(tempfile.mkdtemp(prefix="tess-"))
+        self.hidden: set[str] = set()  # the paths that a likeness lacks
         self._ours: set[str] = set()
         self._shown: list[str] = []
 
@@ -89,7 +90,8 @@ class _Builder:
             self.own(os.path.dirname(folder))
             os.mkdir(folder)
         else:
-            entries, likeness = list(os.scandir(folder)), tempfile.mkdtemp(dir=self.scratch)
+            entries = [entry for entry in os.scandir(folder) if entry.path not in self.hidden]
+            likeness = tempfile.mkdtemp(dir=self.scratch)
             mount(likeness, likeness)
             mount("", likeness, _UNBINDABLE)  # or a folder above it would bring it into itself
             for entry in entries:
@@ -167,3 +169,12 @@ def enter(places: Layout, sources: Iterable[Source], installed: dict[str, str]) 
             os.environ["HOME"] = their_home
     os.chdir(working)
     return {_TWINS: ""}
+
+
+def make_room(paths: Iterable[str]) -> None:
+    """Let a process that has entered make these paths, and hide what its machine shows there."""
+    start, builder = os.getcwd(), _Builder()
+    builder.hidden = {os.path.join(os.path.realpath(os.path.dirname(path)), os.path.basename(path)) for path in paths}
+    for folder in sorted({os.path.dirname(path) for path in builder.hidden}):
+        builder.own(folder)
+    os.chdir(start)

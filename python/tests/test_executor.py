@@ -1,0 +1,98 @@
+import concurrent.futures
+import json
+import os
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+import tess
+from tess.command import run
+
+pytestmark = pytest.mark.usefixtures("grid")
+SCALE = 1
+
+
+@dataclass
+class Fit:
+    mass: float
+
+
+def scaled(x):
+    return Fit(SCALE * x), os.environ["TESS_TASK"]
+
+
+def test_calls_share_a_task_and_have_the_values_of_their_moment(monkeypatch):
+    with tess.Executor() as grid:
+        futures = []
+        for scale in range(1, 9):
+            monkeypatch.setitem(globals(), "SCALE", scale)
+            futures.append(grid.submit(scaled, x=10))
+        assert list(grid.map(pow, [2, 3], [5, 2])) == [32, 9]
+    assert [future.result(0)[0] for future in futures] == [Fit(10 * scale) for scale in range(1, 9)]
+    with pytest.raises(RuntimeError, match="shut down"):
+        grid.submit(print)
+
+
+def test_a_task_takes_only_so_many_calls(monkeypatch):
+    monkeypatch.setattr(tess.executor, "MOST_CALLS", 2)
+    monkeypatch.setattr(tess.executor, "GAP", 5)
+    with tess.Executor() as grid:
+        tasks = [task for _, task in grid.map(scaled, range(3))]
+    assert tasks[0] == tasks[1] != tasks[2]
+
+
+class Odd(Exception):
+    def __init__(self, first, second):
+        super().__init__(f"{first} and {second}")
+
+
+def test_each_failure_is_its_own_futures():
+    def odd():
+        raise Odd(1, 2)
+
+    with tess.Executor() as grid:
+        raised, unsendable, crashed, sound = [
+            grid.submit(*call) for call in ((int, "x"), (odd,), (os._exit, 3), (int, "4"))
+        ]
+    assert isinstance(error := raised.exception(), ValueError) and "Traceback" in str(error.__cause__)
+    assert isinstance(error := unsendable.exception(), tess.TaskFailed) and "Odd: 1 and 2" in str(error)
+    assert isinstance(error := crashed.exception(), tess.TaskFailed) and "code 3" in str(error)
+    assert sound.result() == 4
+
+
+def test_results_come_as_they_end_and_a_cancel_stops_the_job():
+    with tess.Executor(name="sleeper") as grid:
+        slow, quick = grid.submit(time.sleep, 3600), grid.submit(int, "7")
+        assert next(concurrent.futures.as_completed([slow, quick])).result() == 7
+        assert slow.cancel()
+    tasks = [json.loads(line) for line in run("status", "--json").splitlines()]
+    assert sum(task["cancelled"] for task in tasks if task["name"] == "sleeper") == 1
+
+
+def test_a_result_is_refused_if_the_job_lacked_a_file_that_is_here(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("gain.txt").write_text("2")
+
+    def gain():
+        return int(Path("gain.txt").read_text()) if os.path.exists("gain.txt") else 1
+
+    with tess.Executor() as without, tess.Executor(send="gain.txt") as grid:
+        assert grid.submit(gain).result() == 2
+        with pytest.raises(tess.TaskFailed, match=r"gain\.txt.*send="):
+            without.submit(gain).result()
+
+
+def test_a_call_reads_the_grids_files(archive):
+    names = ["tree/part 2.root", "tree/part 0.root"]
+    with tess.Executor() as grid:
+        sizes = grid.submit_on(lambda *paths: [path.stat().st_size for path in paths], *names)
+    assert sizes.result() == [(archive / name).stat().st_size for name in names]
+
+
+def test_a_refusal_reaches_the_future():
+    with tess.Executor(memory="much") as grid:
+        assert isinstance(grid.submit(int).exception(), tess.UsageError)
+    with pytest.raises(tess.UsageError, match="max_workers"):
+        tess.Executor(max_workers=4)

@@ -1,0 +1,82 @@
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+
+pytest.importorskip("law")
+pytestmark = pytest.mark.usefixtures("grid")
+
+TASKS = """
+import os
+import law, luigi, uproot
+from tess.law import TessWorkflow
+
+class Gain(law.Task):
+    def output(self):
+        return law.LocalFileTarget("$STORE/gain.json")
+    def run(self):
+        self.output().dump({"gain": 3})
+
+class Count(TessWorkflow, law.LocalWorkflow):
+    offset = luigi.IntParameter()
+    broken = luigi.IntParameter(default=-1, significant=False)
+
+    def create_branch_map(self):
+        return [f"tree/part {i}.root" for i in (0, 2, int(os.environ.get("LAST", 3)))]
+    def tess_options(self):
+        return {} if os.environ.get("FORGET") else {"env": {"STORE": os.environ["STORE"]}}
+    def tess_inputs(self):
+        return [self.branch_data]
+    def requires(self):
+        return Gain()
+    def output(self):
+        return {"count": law.LocalFileTarget(f"$STORE/out/{self.branch}.json"),
+                "notes": law.LocalDirectoryTarget(f"$STORE/notes/{self.branch}")}
+    def run(self):
+        entries = uproot.open({self.tess_files[0]: "Events"}).num_entries
+        self.output()["count"].dump(entries * self.input().load()["gain"] + self.offset)
+        assert self.branch != self.broken, "no muons"
+        self.output()["notes"].child("job.json", type="f").dump(os.environ["TESS_TASK"])
+
+class Sum(law.Task):
+    def requires(self):
+        return Count(offset=1, workflow="tess")
+    def output(self):
+        return law.LocalFileTarget("$STORE/sum.json")
+    def run(self):
+        self.output().dump(sum(one["count"].load() for one in self.input()["collection"].targets.values()))
+"""
+
+
+@pytest.fixture
+def law_run(tmp_path):
+    (tmp_path / "work").mkdir()
+    (tmp_path / "work/tasks.py").write_text(TASKS)
+
+    def run(*arguments, **env):
+        path = os.pathsep.join([str(tmp_path / "work"), *sys.path])
+        env = os.environ | env | {"STORE": str(tmp_path / "store"), "PYTHONPATH": path, "LAW_HOME": str(tmp_path)}
+        command = [sys.executable, "-m", "law", "run", *arguments, "--local-scheduler"]
+        return subprocess.run(command, cwd=tmp_path / "work", env=env, text=True, capture_output=True)
+
+    return run
+
+
+def test_branches_run_on_the_grid_and_only_those_that_are_left_run_again(law_run, tmp_path):
+    done = law_run("tasks.Count", "--workflow=tess", "--offset=1", "--broken=1")
+    assert done.returncode != 0 and "1 of 3 branches failed" in done.stderr and "no muons" in done.stderr, done.stderr
+    assert sorted(os.listdir(tmp_path / "store/out")) == ["0.json", "2.json"]
+    done = law_run("tasks.Sum")
+    assert done.returncode == 0, done.stderr
+    assert json.loads((tmp_path / "store/sum.json").read_text()) == 3 * (1000 + 2500 + 300) + 3
+    tasks = [int(json.loads((tmp_path / f"store/notes/{i}/job.json").read_text())) for i in range(3)]
+    assert tasks[1] > max(tasks[0], tasks[2])
+
+
+@pytest.mark.parametrize(("env", "cause"), [({"FORGET": "1"}, "its target"), ({"LAST": "1"}, "part 3.root")])
+def test_a_branch_that_differs_in_its_job_fails(law_run, tmp_path, env, cause):
+    done = law_run("tasks.Count", "--workflow=tess", "--offset=1", "--branches=2", **env)
+    assert done.returncode != 0 and "differs in a job" in done.stderr and cause in done.stderr, done.stderr
+    assert not (tmp_path / "store/out").exists()
