@@ -48,6 +48,7 @@ type launch struct {
 	KillTicks int
 	Barred    fence.Barred // the same for every run
 	Traced    bool
+	Terminal  bool   // as in Command
 	Ledger    string // the file to keep it in, if one is wanted
 }
 
@@ -131,7 +132,7 @@ func (l *link) send(message any, files ...*os.File) error {
 }
 
 func (l *link) receive(message any) (fds []int, err error) {
-	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(2*4))
+	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(3*4))
 	var n, controlLen int
 	err = retrying(l.raw.Read, func(fd int) (err error) {
 		n, controlLen, _, _, err = unix.Recvmsg(fd, head, control, unix.MSG_CMSG_CLOEXEC)

@@ -33,6 +33,10 @@ type Command struct {
 	// Steering is read while the program runs.
 	Steering       <-chan Steer
 	Stdout, Stderr io.Writer
+	// Stdin, if set, is a pipe or a terminal that has been made for the program alone.
+	Stdin *os.File
+	// Terminal says that it is the latter. The program then controls it, and prints there.
+	Terminal bool
 }
 
 // Result says how a program ended.
@@ -88,12 +92,18 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 		}
 	}
 	c.outlets.Store(&outlets)
+	given := writing
+	if cmd.Stdin != nil {
+		if given = append(given, cmd.Stdin); c.chown {
+			err = errors.Join(err, cmd.Stdin.Chown(nobody, nobody))
+		}
+	}
 	if err == nil {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
-			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger,
+			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger, Terminal: cmd.Terminal,
 		}
-		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
+		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, given...)
 	}
 	closeAll(writing)
 	var result Result

@@ -72,9 +72,19 @@ func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, err
 	s := &script{steps: make([]step, 0, 2*lastSignal)}
 	zeros := address(s, new([4]uint64)) // a default action, or no signals
 	s.add(unix.SYS_CLOSE, uintptr(ours))
-	s.add(unix.SYS_SETPGID)
-	s.add(unix.SYS_DUP3, uintptr(p.Stdout), 1)
-	s.add(unix.SYS_DUP3, uintptr(p.Stderr), 2)
+	stdout, stderr := p.Stdout, p.Stderr
+	if p.Terminal {
+		stdout, stderr = p.Stdin, p.Stdin
+		s.add(unix.SYS_SETSID)
+		s.add(unix.SYS_IOCTL, uintptr(p.Stdin), unix.TIOCSCTTY)
+	} else {
+		s.add(unix.SYS_SETPGID)
+	}
+	if p.Stdin != 0 {
+		s.add(unix.SYS_DUP3, uintptr(p.Stdin), 0)
+	}
+	s.add(unix.SYS_DUP3, uintptr(stdout), 1)
+	s.add(unix.SYS_DUP3, uintptr(stderr), 2)
 	if p.Account != 0 {
 		s.add(unix.SYS_SETGROUPS)
 		s.add(unix.SYS_SETGID, uintptr(p.Account))

@@ -25,6 +25,9 @@ type Program struct {
 	Path, Dir      string
 	Args, Env      []string
 	Stdout, Stderr int
+	// Stdin, if not zero, takes the place of the caller's. If it is a Terminal, the program leads a session there, and prints there.
+	Stdin    int
+	Terminal bool
 	// Account, if not zero, is its user and group.
 	Account int
 	// Limits are set as far as they can be, each for the resource that is its key.
