@@ -1,7 +1,6 @@
 package rootfile
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -84,8 +83,7 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 		}
 		return r.Trees
 	}
-	var start bytes.Buffer
-	if err := output.Fetch(&start, 0, min(output.Size, int64(len(magic)))); err != nil || start.String() != magic {
+	if isROOT, err := output.isROOT(); !isROOT {
 		return nil, err
 	}
 	made := list(output, nil)

@@ -72,6 +72,7 @@ type Attempt struct {
 	pacer    pacer
 
 	counted  plan.Counted
+	friends  friendships
 	resident *stayup.Resident // the program, if it stays up and has been started
 
 	probation *probation // of the last run

@@ -19,7 +19,7 @@ import (
 // If the entries cannot be counted, it is the end of all the input's steps, which fail alike.
 func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 	if a.b.GetProgram().GetEntries() == "" {
-		return step + 1, nil
+		return step + 1, a.friends.check(ctx, a, step)
 	}
 	slice, steps := a.plan.SliceOf(step)
 	base := step - slice
@@ -27,6 +27,9 @@ func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
 	if !a.counted.Covers(step) {
 		input, _ := a.plan.Inputs(step)
 		division, err := a.divide(ctx, a.b.GetInputs()[input], steps)
+		if err == nil {
+			err = a.friends.check(ctx, a, step)
+		}
 		if err != nil {
 			return limit, err
 		}

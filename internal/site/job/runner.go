@@ -116,7 +116,8 @@ func FirstCommand(b *api.Binding) ([]string, error) {
 	if p.Steps() == 0 {
 		return p.Words, nil
 	}
-	return p.Command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
+	files := b.Data()
+	return p.Command(0, func(i int) string { return files[i].GetFile().GetPath() })
 }
 
 // OptionalMounts is all that jobs may have shown to them beyond the pilot's mounts, given its repositories' folders and its Apptainer, if any.

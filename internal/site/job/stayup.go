@@ -26,10 +26,12 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 	if i, _ := a.plan.Inputs(step); a.plan.Listed.PerInput {
 		input = a.inputs.Name(i)
 	}
-	if strings.Contains(input, "\n") {
+	lines := append([]string{fmt.Sprint(a.b.GetId().GetJob(), slice, first, last) + " " + input},
+		a.plan.Told(step, a.inputs.Name, a.plan.Own(step, a.counted, a.friends.trees))...)
+	line := strings.Join(lines, "\n")
+	if strings.Count(line, "\n") >= len(lines) {
 		return nil, fault.Blame("a program that stays up cannot be given a file with a line break in its name, except with --stream")
 	}
-	line := fmt.Sprint(a.b.GetId().GetJob(), slice, first, last) + " " + input
 
 	fresh := !a.resident.Up()
 	if err = a.serve(ctx, step, line); errors.Is(err, stayup.ErrLeft) && !fresh {
@@ -69,7 +71,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (_ sandbox.Result, err error) {
 		if a.resident == nil {
 			cmd.Env = plan.ForResident(a.env)
-			if a.resident, err = stayup.Start(a.box, cmd, a.setup.inImage); err != nil {
+			if a.resident, err = stayup.Start(a.box, cmd, a.plan.Changing(), a.setup.inImage); err != nil {
 				return sandbox.Result{}, err
 			}
 		}
@@ -98,7 +100,7 @@ func (a *Attempt) startsAgain() (started func()) {
 
 // residentKey is the same for two attempts only if they would start the same program in the same way.
 func (a *Attempt) residentKey() string {
-	key := fmt.Sprintf("%q %q %q %q %v %p %d", a.plan.Words, a.b.GetDataset(), a.b.GetLabels(), plan.ForResident(a.env),
+	key := fmt.Sprintf("%q %q %q %q %q %v %p %d", a.plan.Words, a.b.GetDataset(), a.b.GetLabels(), a.b.GetMeta(), plan.ForResident(a.env),
 		a.setup.tenant, a.setup.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
 	if len(a.b.GetInputs()) > 0 && !a.plan.Listed.PerInput {
 		return key + a.spool.Dir // its arguments name this attempt's inputs

@@ -27,7 +27,7 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]outputs.File, e
 	if a.plan.StaysUp() {
 		return a.runResident(ctx, step, end)
 	}
-	args, err := a.plan.Command(step, a.inputs.Name, a.counted.Placeholders(step, end)...)
+	args, err := a.plan.Command(step, a.inputs.Name, append(a.counted.Placeholders(step, end), a.plan.Own(step, a.counted, a.friends.trees)...)...)
 	if err != nil {
 		return nil, err
 	}

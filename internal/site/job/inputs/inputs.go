@@ -14,7 +14,7 @@ import (
 	"example.org/tess/internal/site/stream"
 )
 
-// Inputs is one attempt's inputs, in one of the forms in which a program can get them. Inputs are numbered as in the binding.
+// Inputs is one attempt's inputs, in one of the forms in which a program can get them. Inputs are numbered as in Binding.Data.
 // Calls must not overlap, but the listener given to Begin is called at any time.
 type Inputs interface {
 	// Disk is how many bytes of the job's disk are set aside for them.
@@ -78,20 +78,41 @@ type Config struct {
 	Private bool
 	// Mounted is set if the sandbox will have a FUSE mount for them.
 	Mounted bool
+
+	files  []*api.Input
+	common bool // they are those of --with
 }
 
 // Open gives the inputs the form that the task asks for, and starts fetching what the next step reads. It needs no sandbox.
 func Open(ctx context.Context, cfg Config) (Inputs, error) {
-	all := cfg.Binding.GetInputs()
-	for _, input := range all { // a program reads nothing of an empty file, so no read would check it
+	for _, input := range cfg.Binding.Data() { // a program reads nothing of an empty file, so no read would check it
 		if input.GetFile().UncheckedEmpty() {
 			if err := cfg.Meter.Fetch(ctx, io.Discard, input, 0, 0); err != nil {
 				return nil, err
 			}
 		}
 	}
+	cfg.files = cfg.Binding.Paired()
+	in, err := openPaired(ctx, cfg)
+	if len(cfg.Binding.GetWith()) == 0 || err != nil {
+		return in, err
+	}
+	first := len(cfg.files)
+	cfg.files, cfg.common = cfg.Binding.Common(), true
+	return withCommon{in, openStaged(ctx, cfg), first}, nil
+}
+
+// readBy returns the range of the files that a step reads.
+func (cfg *Config) readBy(step int) (from, to int) {
+	if cfg.common {
+		return 0, len(cfg.files)
+	}
+	return cfg.Plan.Files(step)
+}
+
+func openPaired(ctx context.Context, cfg Config) (Inputs, error) {
 	switch {
-	case len(all) == 0:
+	case len(cfg.files) == 0:
 		return none{}, nil
 	case !cfg.Mounted && !cfg.Binding.GetProgram().GetStream():
 		return openStaged(ctx, cfg), nil

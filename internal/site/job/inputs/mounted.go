@@ -29,7 +29,7 @@ func (in *mounted) Await(_ context.Context, box *sandbox.Sandbox, step int) (err
 	if err != nil {
 		return err
 	}
-	from, to := in.Plan.Inputs(step)
+	from, to := in.readBy(step)
 	in.hideUpTo(from)
 	for in.from, in.to = from, max(in.to, from); in.to < to; in.to++ {
 		in.mount.Show(in.folder(in.to), in.session, in.to)

@@ -15,11 +15,11 @@ type paths struct {
 	box *sandbox.Sandbox // nil until a step is awaited
 }
 
-func (in *paths) size(i int) int64 { return in.Binding.GetInputs()[i].GetFile().GetSize() }
+func (in *paths) size(i int) int64 { return in.files[i].GetFile().GetSize() }
 
 // bytes is the room that the binding has for them.
 func (in *paths) bytes() (total int64) {
-	for i := range in.Binding.GetInputs() {
+	for i := range in.files {
 		total += in.size(i)
 	}
 	return total
@@ -30,12 +30,27 @@ func (in *paths) name(i int) string { return in.box.Inside(in.path(i)) }
 // path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
 // A program that stays up sees several jobs' inputs, and may take two of one path for one file.
 func (in *paths) path(i int) string {
-	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i)
+	if in.common {
+		return in.commonPath(i)
+	}
+	folder := strconv.Itoa(int(in.Binding.GetPiece().GetFirstInput()) + i/in.Plan.Width())
+	if k := i % in.Plan.Width(); k > 0 {
+		folder += "." + in.Binding.GetFriends()[k-1].GetName()
+	}
 	if in.Plan.StaysUp() {
 		folder = fmt.Sprint(in.Binding.GetId().GetJob(), ".", folder)
 	}
 	if in.Binding.GetProgram().StreamsFiles() {
 		folder = filepath.Join(sandbox.FuseFolder, folder)
 	}
-	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.Binding.GetInputs()[i].GetFile().GetPath()))
+	return filepath.Join(in.box.Inputs(), folder, path.Base("/"+in.files[i].GetFile().GetPath()))
+}
+
+// commonPath keeps the folders of the files of --with, so that one can name another that lies beside it.
+func (in *paths) commonPath(i int) string {
+	with := in.Binding.GetWith()
+	for ; i >= len(with[0].GetInputs()); with = with[1:] {
+		i -= len(with[0].GetInputs())
+	}
+	return filepath.Join(in.box.Inputs(), "with", with[0].GetName(), path.Clean("/"+with[0].GetInputs()[i].GetFile().Shown()))
 }

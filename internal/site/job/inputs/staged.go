@@ -43,7 +43,7 @@ type fetched struct {
 }
 
 func openStaged(ctx context.Context, cfg Config) *staged {
-	count := len(cfg.Binding.GetInputs())
+	count := len(cfg.files)
 	in := &staged{paths: paths{Config: cfg}, copies: make([]fetched, count), orders: make(chan int, count)}
 	for i := range count {
 		in.copies[i].done = make(chan struct{})
@@ -53,7 +53,7 @@ func openStaged(ctx context.Context, cfg Config) *staged {
 		in.fetching.Go(func() { in.fetchInOrder(ctx) })
 	}
 	if end, _ := in.Span.Limit(); in.Next < end {
-		from, to := in.Plan.Inputs(in.Next)
+		from, to := in.readBy(in.Next)
 		in.needed, in.ordered = from, from
 		in.order(to)
 	}
@@ -75,7 +75,7 @@ func (in *staged) fetchInOrder(ctx context.Context) {
 
 // fetch returns a file to release.
 func (in *staged) fetch(ctx context.Context, i int) (*local.Item, error) {
-	input := in.Binding.GetInputs()[i]
+	input := in.files[i]
 	var owner any
 	if in.Private {
 		owner = in
@@ -123,11 +123,11 @@ func (in *staged) Unread() local.Items {
 
 func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) error {
 	in.box = box
-	from, to := in.Plan.Inputs(step)
+	from, to := in.readBy(step)
 	in.order(to)
 	in.again = false
 	if end, _ := in.Span.Limit(); step+1 < end {
-		next, _ := in.Plan.Inputs(step + 1)
+		next, _ := in.readBy(step + 1)
 		in.again = next == from
 	}
 	for ; in.needed < from; in.needed++ {
@@ -174,11 +174,11 @@ func (in *staged) order(to int) {
 // ahead returns the end of the inputs, from next on, that are worth fetching before their steps.
 func (in *staged) ahead(next int) int {
 	end, _ := in.Span.Limit()
-	_, last := in.Plan.Inputs(end - 1)
+	_, last := in.readBy(end - 1)
 	to := next
-	for bytes := int64(0); to < min(last, next+AheadFiles); to++ {
+	for bytes := int64(0); to < min(last, next+AheadFiles*in.Plan.Width()); to++ {
 		bytes += in.size(to)
-		if to > next && bytes > aheadBytes {
+		if to >= next+in.Plan.Width() && bytes > aheadBytes {
 			break
 		}
 	}

@@ -20,7 +20,7 @@ type streamed struct {
 }
 
 func openStreamed(cfg Config) (*streamed, error) {
-	session, err := cfg.Streams.Open(cfg.Binding.GetInputs(), int(cfg.Binding.GetPiece().GetFirstInput()), cfg.Meter)
+	session, err := cfg.Streams.Open(cfg.files, int(cfg.Binding.GetPiece().GetFirstInput())*cfg.Plan.Width(), cfg.Meter)
 	if err != nil {
 		return nil, err
 	}

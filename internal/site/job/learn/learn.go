@@ -87,7 +87,11 @@ func (w *Watcher) Touched(file *api.File, offset, length int64) {
 	at := slices.IndexFunc(w.inputs, func(in *input) bool { return in.GetFile().GetId() == file.GetId() })
 	if at < 0 && len(w.inputs) < maxInputs {
 		all := w.cfg.Binding.GetInputs()
-		at, w.inputs = len(w.inputs), append(w.inputs, &input{Input: all[slices.IndexFunc(all, func(in *api.Input) bool { return in.GetFile().GetId() == file.GetId() })]})
+		own := slices.IndexFunc(all, func(in *api.Input) bool { return in.GetFile().GetId() == file.GetId() })
+		if own < 0 { // a friend, whose tree may be another
+			return
+		}
+		at, w.inputs = len(w.inputs), append(w.inputs, &input{Input: all[own]})
 		if at == 0 {
 			close(w.begun)
 		}

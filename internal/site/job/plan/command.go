@@ -75,6 +75,9 @@ func (p Plan) placeholders(more ...cmdline.Value) []cmdline.Value {
 	for name, value := range p.b.GetLabels() {
 		known = append(known, cmdline.Text("{"+name+"}", value))
 	}
+	for key, value := range p.b.GetMeta() { // after the labels, which so come first
+		known = append(known, cmdline.Text("{"+api.MetaPrefix+key+"}", value))
+	}
 	return known
 }
 
@@ -83,21 +86,21 @@ func (p Plan) slice(step int) cmdline.Value {
 	return cmdline.Text("{slice}", strconv.Itoa(slice))
 }
 
-// files is a step's {input} or {inputs}, given the name by which the program knows each input.
+// files is a step's {input} or {inputs}, given the name by which the program knows each file of Binding.Data.
 func (p Plan) files(step int, input func(int) string) cmdline.Value {
 	files := cmdline.Value{Name: "{inputs}", List: true, File: true}
 	if p.Listed.PerInput {
 		files = cmdline.Value{Name: "{input}", File: true}
 	}
 	for i, to := p.Inputs(step); i < to; i++ {
-		files.Items = append(files.Items, input(i))
+		files.Items = append(files.Items, input(i*p.Width()))
 	}
 	return files
 }
 
 // Command returns a step's arguments.
 func (p Plan) Command(step int, input func(int) string, known ...cmdline.Value) ([]string, error) {
-	known = append(known, p.files(step, input), p.slice(step))
+	known = append(slices.Concat(known, p.friends(step, input), p.common(input)), p.files(step, input), p.slice(step))
 	if name := p.b.GetProgram().GetResult(); name != "" {
 		known = append(known, output(name))
 	}
@@ -166,9 +169,9 @@ func (p Plan) SliceOf(step int) (slice, of int) { return p.Listed.Slice(step - p
 // ResidentCommand returns the arguments of a program that stays up, which fills in those that change from step to step.
 func (p Plan) ResidentCommand(step int, input func(int) string) ([]string, error) {
 	if p.Listed.PerInput {
-		return fill(p.Words, p.placeholders())
+		return fill(p.Words, p.placeholders(p.common(input)...))
 	}
-	return fill(p.Words, p.placeholders(p.files(step, input)))
+	return fill(p.Words, slices.Concat(p.common(input), p.friends(step, input), p.placeholders(p.files(step, input))))
 }
 
 // MostThreads is far above what sound programs start, even those that go by the machine's cores.

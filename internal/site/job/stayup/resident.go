@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,7 +36,9 @@ type Resident struct {
 	steering       chan sandbox.Steer
 	until          time.Time // as last steered
 
-	asked   chan struct{}
+	values  string // the names of what it is told after a step's first line, which it must repeat when it asks
+	request string // the line with which it last asked
+	asked   chan string
 	ended   chan struct{} // closed once result and err are set, and all its processes are gone
 	result  sandbox.Result
 	err     error
@@ -43,9 +46,9 @@ type Resident struct {
 	cpu     time.Duration // that earlier steps were charged
 }
 
-// Start runs cmd in the sandbox until it ends or is stopped.
-func Start(box *workdir.Box, cmd sandbox.Command, inImage func(*workdir.Box, sandbox.Command) (sandbox.Command, error)) (*Resident, error) {
-	r := &Resident{Box: box, steering: make(chan sandbox.Steer), asked: make(chan struct{}), ended: make(chan struct{})}
+// Start runs cmd in the sandbox until it ends or is stopped. Each step will have a further line for each of values.
+func Start(box *workdir.Box, cmd sandbox.Command, values []string, inImage func(*workdir.Box, sandbox.Command) (sandbox.Command, error)) (*Resident, error) {
+	r := &Resident{Box: box, steering: make(chan sandbox.Steer), values: strings.Join(values, " "), asked: make(chan string), ended: make(chan struct{})}
 	dir := filepath.Join(box.Inputs(), pipesDir)
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
 		return nil, err
@@ -61,7 +64,7 @@ func Start(box *workdir.Box, cmd sandbox.Command, inImage func(*workdir.Box, san
 	r.stderr.set(cmd.Stderr)
 	cmd, err := inImage(box, sandbox.Command{
 		Args: cmd.Args, Memory: cmd.Memory, Disk: cmd.Disk, Threads: cmd.Threads, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
-		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name())),
+		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name()), "TESS_VALUES="+r.values),
 	})
 	if err != nil {
 		r.closePipes()
@@ -72,6 +75,7 @@ func Start(box *workdir.Box, cmd sandbox.Command, inImage func(*workdir.Box, san
 	go func() {
 		defer close(r.ended)
 		r.result, r.err = box.Run(ctx, cmd)
+		_ = r.steps.SetWriteDeadline(time.Now()) // a step may be more than the pipe holds
 	}()
 	go r.listen(ctx)
 	return r, nil
@@ -86,16 +90,19 @@ func makePipe(box *workdir.Box, path string) (*os.File, error) {
 }
 
 func (r *Resident) listen(ctx context.Context) {
+	var line []byte
 	for in := bufio.NewReaderSize(r.asks, 16); ; {
 		c, err := in.ReadByte()
 		if err != nil {
 			return
 		}
 		if c != '\n' {
+			line = append(line[:min(len(line), len(r.values))], c)
 			continue
 		}
 		select {
-		case r.asked <- struct{}{}:
+		case r.asked <- string(line):
+			line = line[:0]
 		case <-ctx.Done():
 			return
 		}
@@ -122,7 +129,7 @@ func (r *Resident) await(ctx context.Context, steering <-chan sandbox.Steer) boo
 		select {
 		case s := <-steering:
 			r.RunUntil(s.Until)
-		case <-r.asked:
+		case r.request = <-r.asked:
 			return true
 		case <-r.ended:
 			return false
@@ -154,10 +161,16 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 	r.RunUntil(cmd.Until)
 	given := r.waiting || r.await(ctx, cmd.Steering)
 	started()
+	if given && r.values != "" && r.request != r.values { // it would take their names for their values
+		return result, fault.Blame("the program does not ask for each step's %s (--stay-up): use this release's tess.steps() or tess_steps.h, or write $TESS_VALUES to $TESS_ASK", r.values)
+	}
 	if given {
-		if _, err := r.steps.WriteString(step + "\n"); err != nil {
+		stop := context.AfterFunc(ctx, r.kill)
+		_, err := r.steps.WriteString(step + "\n")
+		if stop(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return result, err
 		}
+		given = err == nil
 		r.waiting = r.await(ctx, cmd.Steering)
 	}
 	if r.waiting {
