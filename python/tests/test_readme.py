@@ -20,12 +20,8 @@ def test_the_readmes_analysis(tmp_path):
         with uproot.recreate(tmp_path / f"data/dimuon/{i}.root") as file:
             file.mktree("Events", {"Muon_pt": "var * float64"}).extend({"Muon_pt": pt[1000 * i :][:1000]})
     (tmp_path / "analysis.py").write_text(analysis)
-    # A thin environment over this one stands for the user's, which would take long to upload.
-    subprocess.run(
-        [sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", tmp_path / "env"], check=True
-    )
-    start = start.partition("\n")[2].replace("--archive /data", '--archive data --mount "$BASE"')
-    script = f"trap 'tess down --dir grid >&2' EXIT\n{{ {start} }} >&2\nenv/bin/python analysis.py"
-    env = os.environ | {"CONDA_PREFIX": str(tmp_path / "env"), "BASE": sys.base_prefix}
+    start = start.partition("\n")[2].replace("--archive /data", "--archive data")
+    script = f"trap 'tess down --dir grid >&2' EXIT\n{{ {start} }} >&2\n$CONDA_PREFIX/bin/python analysis.py"
+    env = os.environ | {"CONDA_PREFIX": sys.prefix}
     printed = subprocess.check_output(["sh", "-ec", script], cwd=tmp_path, env=env, text=True)
     assert printed.strip() == str(np.histogram(ak.flatten(pt).to_numpy(), bins=50, range=(0, 100))[0])
