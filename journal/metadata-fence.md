@@ -19,6 +19,8 @@ Jobs share the machine's network, so on a cloud they could read its credentials 
 
 - No call is ever let through, not even for a local socket, since that could be swapped too. So the supervisor looks such a path up from the thread's root, and connects as the job's account. The peer sees process 1.
 - A signal ends the thread's wait, and the kernel repeats the call. The first attempt's result is kept for it, or a good connection would give `EISCONN`.
+  At first it was kept only until the kernel had taken the answer. But the kernel takes one that comes just after the signal, and drops it. One job of a replay's 3,485 lost a try that way.
+  A thread that repeats its last `connect` now gets the earlier answer in place of `EISCONN` or `EALREADY`. A send of an i386 program could still be made twice.
 - TCP Fast Open connects as it sends, so that flag is refused. On i386 the flag lies in memory, so there the supervisor sends too, but not control messages.
 - io_uring can connect. Where the kernel can restrict it for a process, it loses `connect` and the sends. Elsewhere it is refused whole, as in most containers, and programs fall back.
 - Port 53 stays open, since Google and Azure serve DNS at those addresses.

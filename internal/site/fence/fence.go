@@ -24,7 +24,7 @@ type Fence struct {
 	listener int
 
 	mu     sync.Mutex
-	latest map[int]*attempt // by thread, until it has had the answer
+	latest map[int]*attempt // by thread
 }
 
 // An attempt is a call that the fence makes for a thread. It outlasts a signal that interrupts the thread's wait,
@@ -34,6 +34,17 @@ type attempt struct {
 	socket  int // borrowed; -1 once the call has returned
 	done    chan struct{}
 	answer  answer
+	// The kernel drops an answer that comes just after a signal, and does not say so. So a call that was answered may be repeated too.
+	told    bool
+	earlier *answer // to the same call, if that was the thread's last
+}
+
+// keep returns the earlier answer in place of one that says only that the call has been made before.
+func (a *attempt) keep(now answer) answer {
+	if a.earlier != nil && (now == answerOf(0, unix.EISCONN) && a.earlier.errno == 0 || now == answerOf(0, unix.EALREADY)) {
+		return *a.earlier
+	}
+	return now
 }
 
 // Raise puts the calling thread, which must be locked and have no_new_privs, and all that it starts behind a fence. That needs Linux 5.6.
@@ -149,7 +160,7 @@ func (f *Fence) handle(n *notification) {
 	if err != nil {
 		a = &attempt{answer: answerOf(0, err)}
 	} else if mine {
-		a.answer = answerOf(f.perform(thread, a.socket, a.request))
+		a.answer = a.keep(answerOf(f.perform(thread, a.socket, a.request)))
 		f.mu.Lock()
 		_ = unix.Close(a.socket)
 		a.socket = -1
@@ -160,14 +171,12 @@ func (f *Fence) handle(n *notification) {
 	}
 	reply := a.answer
 	reply.id = n.id
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 		err = ioctl(f.listener, unix.SECCOMP_IOCTL_NOTIF_SEND, &reply)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if err == nil && f.latest[thread] == a {
-		delete(f.latest, thread)
-	}
+	a.told = a.told || err == nil
 }
 
 // attemptFor returns the attempt that answers a notification, and whether that is yet to be made.
@@ -188,11 +197,16 @@ func (f *Fence) attemptFor(n *notification) (a *attempt, fresh bool, err error) 
 	defer f.mu.Unlock()
 	// Unless the thread still waits, what was read may be of another call, or of another process.
 	err = ioctl(f.listener, unix.SECCOMP_IOCTL_NOTIF_ID_VALID, &n.id)
-	if a = f.latest[thread]; err != nil || a != nil && a.request == r {
+	last := f.latest[thread]
+	same := last != nil && last.request == r
+	if err != nil || same && !last.told {
 		_ = unix.Close(socket)
-		return a, false, err
+		return last, false, err
 	}
 	a = &attempt{request: r, socket: socket, done: make(chan struct{})}
+	if same {
+		a.earlier = new(last.answer)
+	}
 	f.latest[thread] = a
 	return a, true, nil
 }

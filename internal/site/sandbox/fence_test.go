@@ -158,6 +158,24 @@ os.kill(child, signal.SIGCONT); os.wait()`)
 	}
 }
 
+// The kernel drops an answer that comes just after a signal, tells the fence that it was given, and repeats the call.
+func TestConnectsSucceedUnderAStormOfSignals(t *testing.T) {
+	barred, _ := mock(t, "127.0.0.1")
+	got := saidByPython(t, fenced(t, barred), `
+import signal, socket
+l = socket.socket(socket.AF_UNIX); l.bind("s"); l.listen()
+signal.signal(signal.SIGALRM, lambda *_: 0); signal.siginterrupt(signal.SIGALRM, False)
+signal.setitimer(signal.ITIMER_REAL, 0.001, 0.001)
+errors = set()
+for _ in range(2000):
+    errors.add(socket.socket(socket.AF_UNIX).connect_ex("s")); l.accept()
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(errors)`)
+	if got != "{0}" {
+		t.Error(got)
+	}
+}
+
 // systemd's programs reach a long path in the first way. The second names the supervisor's folder, which is closed to programs.
 func TestAProgramConnectsThroughItsOwnOpenFilesOnly(t *testing.T) {
 	barred, _ := mock(t, "127.0.0.1")
