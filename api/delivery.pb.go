@@ -36,6 +36,8 @@ type Destination struct {
 	Stores        []string               `protobuf:"bytes,8,rep,name=stores,proto3" json:"stores,omitempty"`           // those that can reach it; empty is all
 	Region        string                 `protobuf:"bytes,9,opt,name=region,proto3" json:"region,omitempty"`           // where it is; empty is the centre
 	Transfers     uint32                 `protobuf:"varint,10,opt,name=transfers,proto3" json:"transfers,omitempty"`   // that one store has under way to it; 0 is 8
+	Cert          string                 `protobuf:"bytes,11,opt,name=cert,proto3" json:"cert,omitempty"`              // a file on the stores' machines, with an X.509 proxy
+	Oauth         string                 `protobuf:"bytes,12,opt,name=oauth,proto3" json:"oauth,omitempty"`            // one with an OAuth client, which gets tokens
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,20 @@ func (x *Destination) GetTransfers() uint32 {
 		return x.Transfers
 	}
 	return 0
+}
+
+func (x *Destination) GetCert() string {
+	if x != nil {
+		return x.Cert
+	}
+	return ""
+}
+
+func (x *Destination) GetOauth() string {
+	if x != nil {
+		return x.Oauth
+	}
+	return ""
 }
 
 // Keeping is what a task's owner asks for its outputs.
@@ -1197,7 +1213,7 @@ var File_api_delivery_proto protoreflect.FileDescriptor
 
 const file_api_delivery_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/delivery.proto\x12\atess.v1\x1a\x10api/common.proto\"\xfb\x01\n" +
+	"\x12api/delivery.proto\x12\atess.v1\x1a\x10api/common.proto\"\xa5\x02\n" +
 	"\vDestination\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x12 \n" +
@@ -1209,7 +1225,9 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\x06stores\x18\b \x03(\tR\x06stores\x12\x16\n" +
 	"\x06region\x18\t \x01(\tR\x06region\x12\x1c\n" +
 	"\ttransfers\x18\n" +
-	" \x01(\rR\ttransfers\"[\n" +
+	" \x01(\rR\ttransfers\x12\x12\n" +
+	"\x04cert\x18\v \x01(\tR\x04cert\x12\x14\n" +
+	"\x05oauth\x18\f \x01(\tR\x05oauth\"[\n" +
 	"\aKeeping\x12\x18\n" +
 	"\adeliver\x18\x01 \x01(\tR\adeliver\x12\x1f\n" +
 	"\vdrop_copies\x18\x02 \x01(\bR\n" +

@@ -78,8 +78,12 @@ func (d *Directory) CheckDestination(to *Destination) error {
 		err = fmt.Errorf("it is in region %q, which is not listed", to.GetRegion())
 	case to.GetTransfers() > maxTransfers:
 		err = fmt.Errorf("a store may have at most %d transfers to it", maxTransfers)
-	case !path.IsAbs(cmp.Or(to.GetCredentials(), "/")) || !path.IsAbs(cmp.Or(to.GetCa(), "/")):
-		err = errors.New("credentials and ca are the full paths of files on the stores' machines")
+	case to.GetOauth() != "" && (to.GetCredentials() != "" || !strings.HasPrefix(to.GetUrl(), "https://")):
+		err = errors.New("oauth needs an https:// url, and takes the place of credentials")
+	case to.GetCert() != "" && !strings.HasPrefix(strings.TrimPrefix(to.GetUrl(), "s3+"), "https://"):
+		err = errors.New("cert needs an https:// url")
+	case slices.ContainsFunc([]string{to.GetCredentials(), to.GetCa(), to.GetCert(), to.GetOauth()}, func(file string) bool { return file != "" && !path.IsAbs(file) }):
+		err = errors.New("credentials, oauth, cert and ca are the full paths of files on the stores' machines")
 	}
 	if err != nil {
 		return fmt.Errorf("destination %s: %w", to.GetName(), err)

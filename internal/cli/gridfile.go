@@ -55,6 +55,8 @@ type destinationEntry struct {
 	CA          string   `yaml:"ca,omitempty"`
 	Users       string   `yaml:"users,omitempty"`
 	Groups      string   `yaml:"groups,omitempty"`
+	Cert        string   `yaml:"cert,omitempty"`
+	OAuth       string   `yaml:"oauth,omitempty"`
 	Durable     bool     `yaml:"durable,omitempty"`
 	Stores      []string `yaml:"stores,flow,omitempty"`
 	Region      string   `yaml:"region,omitempty"`
@@ -131,7 +133,7 @@ func (f *gridFile) layout() *api.Layout {
 	for _, d := range f.Destinations {
 		l.Destinations = append(l.Destinations, &api.Destination{
 			Name: d.Name, Url: d.URL, Credentials: d.Credentials, Ca: d.CA, Users: d.Users, Groups: d.Groups,
-			Durable: d.Durable, Stores: d.Stores, Region: d.Region, Transfers: d.Transfers,
+			Cert: d.Cert, Oauth: d.OAuth, Durable: d.Durable, Stores: d.Stores, Region: d.Region, Transfers: d.Transfers,
 		})
 	}
 	for _, b := range f.Budgets {
@@ -177,7 +179,7 @@ func newGridFile(l *api.Layout) *gridFile {
 		f.Groups = append(f.Groups, groupEntry{g.Name, g.Weight, units.Size(g.QuotaBytes)})
 	}
 	for _, d := range l.Destinations {
-		f.Destinations = append(f.Destinations, destinationEntry{d.Name, d.Url, d.Credentials, d.Ca, d.Users, d.Groups, d.Durable, d.Stores, d.Region, d.Transfers})
+		f.Destinations = append(f.Destinations, destinationEntry{d.Name, d.Url, d.Credentials, d.Ca, d.Users, d.Groups, d.Cert, d.Oauth, d.Durable, d.Stores, d.Region, d.Transfers})
 	}
 	for _, b := range l.Budgets {
 		f.Budgets = append(f.Budgets, budgetEntry{b.Name, b.Sites, b.MaxCores, b.PerHour})

@@ -42,7 +42,9 @@ func newOriginCommand() *cobra.Command {
 	f := cmd.Flags()
 	f.StringVar(&where.Location, "archive", "", "the archive's `location`: a folder, http(s)://HOST/PATH, or s3+https://HOST/BUCKET/PREFIX?region=us-east-1")
 	f.StringVar(&where.Credentials, "archive-credentials", "", "a `file` with the server's bearer token, or with an S3 access key and secret key; read again for each request")
-	f.StringVar(&where.CA, "archive-ca", "", "a `file` of PEM certificates to trust for the archive's server (default: the system's)")
+	f.StringVar(&where.CA, "archive-ca", "", "a `file` or folder of PEM certificates to trust for the archive's server, such as /etc/grid-security/certificates (default: the system's)")
+	f.StringVar(&where.Cert, "archive-cert", "", "a `file` with an X.509 proxy, or a certificate and its key, to show the server; read again when it changes")
+	f.StringVar(&where.OAuth, "archive-oauth", "", "a YAML `file` with the token_url, client_id, client_secret, scope and audience by which to get and renew bearer tokens")
 	f.Var(&spool, "spool-size", "disk in --dir for copies of the files just hashed, so that the archive sends them once (default: a quarter of what is free, at most 200GB; none for a folder)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent")
 	return cmd

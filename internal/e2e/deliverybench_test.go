@@ -67,7 +67,7 @@ func cpuOf(g *gridtest.Grid, role string) (seconds float64) {
 }
 
 func plainWrites(to *api.Destination, jobs int, files ...[]byte) time.Duration {
-	base, web := *must(to.Location()), &http.Client{Transport: must(remote.NewTransport(to.GetCa(), nil))}
+	base, web := *must(to.Location()), &http.Client{Transport: must(remote.Access{CA: to.GetCa()}.Open(must(to.Location())))}
 	base.Scheme = strings.TrimPrefix(base.Scheme, "s3+")
 	var group errgroup.Group
 	group.SetLimit(64)

@@ -65,15 +65,15 @@ func Open(cfg *api.Destination, dial remote.Dial) (*Destination, error) {
 	if u.Host == "" {
 		return &Destination{directory(u.Path)}, nil
 	}
-	client, err := newClient(cfg.GetCa(), dial)
+	access, err := remote.Access{Credentials: cfg.GetCredentials(), OAuth: cfg.GetOauth(), Cert: cfg.GetCert(), CA: cfg.GetCa(), Dial: dial, Tune: forUploads}.Open(u)
 	if err != nil {
 		return nil, err
 	}
 	if !strings.HasPrefix(u.Scheme, "s3+") {
-		return &Destination{newWebDAV(client, *u, cfg.GetCredentials())}, nil
+		return &Destination{newWebDAV(access, *u)}, nil
 	}
 	bucket, err := remote.ParseBucket(*u)
-	return &Destination{newS3(client, bucket, cfg.GetCredentials())}, err
+	return &Destination{newS3(newClient(access), bucket, cfg.GetCredentials())}, err
 }
 
 // A Folder is one at a destination, which need not exist yet.

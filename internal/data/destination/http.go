@@ -14,13 +14,12 @@ import (
 	"example.org/tess/internal/data/remote"
 )
 
-func newClient(ca string, dial remote.Dial) (*http.Client, error) {
-	transport, err := remote.NewTransport(ca, dial)
-	if err != nil {
-		return nil, err
-	}
+func forUploads(transport *http.Transport) {
 	transport.WriteBufferSize, transport.ExpectContinueTimeout = 256<<10, continuePatience
-	return &http.Client{Transport: keepMethod{transport}, CheckRedirect: remote.CheckRedirect}, nil
+}
+
+func newClient(access *remote.Client) *http.Client {
+	return &http.Client{Transport: keepMethod{access}, CheckRedirect: remote.CheckRedirect}
 }
 
 // keepMethod has a request repeated as it was where a cluster's manager sends it. After a 302, Go would make a GET of it.

@@ -35,9 +35,9 @@ type webDAV struct {
 	xrootd, redirects, takesFiles atomic.Bool
 }
 
-func newWebDAV(client *http.Client, base url.URL, credentials string) *webDAV {
+func newWebDAV(access *remote.Client, base url.URL) *webDAV {
 	d := &webDAV{}
-	d.server = server{client, base, func(req *http.Request) error { return remote.SetToken(req, credentials) }, func(resp *http.Response) {
+	d.server = server{newClient(access), base, access.SetToken, func(resp *http.Response) {
 		if resp.Request.Response != nil {
 			d.redirects.Store(true)
 		} else if resp.Request.Method == http.MethodPut && resp.StatusCode/100 == 2 {

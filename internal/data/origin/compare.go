@@ -96,6 +96,7 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 	if err != nil {
 		return nil, err
 	}
+	t.tape.Await(ctx, name)
 	kept, err := t.archive.Adler32(ctx, name)
 	if err != nil {
 		return nil, err

@@ -59,7 +59,13 @@ func newSpoolingSite(t *testing.T, spoolSize int64, front func(files http.Handle
 	s.entry, s.location = &api.File{Id: 1, Path: "file", Size: int64(len(s.data))}, s.dir
 	s.write(s.data)
 	if front != nil {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { front(http.FileServer(http.Dir(s.dir)), w, r) }))
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasPrefix(r.URL.Path, "/.well-known/") { // the look for a tape API, which is no reading
+				http.NotFound(w, r)
+				return
+			}
+			front(http.FileServer(http.Dir(s.dir)), w, r)
+		}))
 		t.Cleanup(server.Close)
 		s.location = server.URL
 	}

@@ -18,6 +18,7 @@ import (
 
 // read opens a range of a file that has the catalogue's size.
 func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) (io.ReadCloser, error) {
+	t.tape.Await(ctx, file.GetPath())
 	began, answered := time.Now(), t.trouble.asking()
 	data, size, err := t.archive.Read(ctx, file.GetPath(), offset, length)
 	answered(ctx.Err() == nil)

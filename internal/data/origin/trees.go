@@ -33,6 +33,7 @@ type trees struct {
 	life    context.Context // of the server
 	node    *node.Node
 	archive archive.Archive
+	tape    *archive.Tape
 	custody api.CustodyClient
 	copies  api.ReplicasClient
 	dir     string
@@ -45,7 +46,7 @@ type trees struct {
 }
 
 func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err error) {
-	t := &trees{life: life, node: n, archive: cfg.Archive, dir: filepath.Join(n.Dir, "trees"), custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
+	t := &trees{life: life, node: n, archive: cfg.Archive, tape: archive.TapeOf(cfg.Archive), dir: filepath.Join(n.Dir, "trees"), custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
 	t.copies, t.hashings.byRound = api.NewReplicasClient(n.Control, dial.MatchmakerURL), map[string]hashing{}
 	t.trouble = trouble{node: n, aside: map[string]verdict{}}
 	t.preparing = preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}}
@@ -56,6 +57,8 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 	t.wholeBytes = metrics.NewCounter(prometheus.CounterOpts{Name: "tess_origin_hashed_bytes_total", Help: "Bytes read to hash files, or to spool slow ones."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_bad_replicas", Help: "Files that are not what the catalogue says."},
 		func() float64 { return float64(t.trouble.count()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_recalling_files", Help: "Files that have been asked of the tape API, and have yet to come."},
+		func() float64 { return float64(t.tape.Recalling()) })
 	return t, clearTemporary(filepath.Join(t.dir, "new"))
 }
 
@@ -122,6 +125,7 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error) {
 	ctx, cancel := context.WithCancel(t.life)
 	defer cancel()
+	t.tape.Await(ctx, file.GetPath()) // before it takes a turn
 	adler32, unchecked := file.Adler32, file.Adler32 == nil && len(file.GetHash()) == 0
 	if unchecked { // before the stamps, which XRootD changes when it stores a checksum
 		if adler32, err = t.keptAdler32(file); err != nil {

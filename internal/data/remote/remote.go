@@ -1,19 +1,18 @@
 // Package remote is how tess reaches storage servers that are not its own, whether to read an archive or to deliver outputs.
-// It looks for no credentials but those in the file that it is given, which it reads for each request so that it can be renewed.
+// It looks for no credentials but those in the files that it is given, which can be renewed in place.
 package remote
 
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"path"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,30 +26,14 @@ import (
 // Dial makes connections.
 type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
-// NewTransport trusts the PEM certificates in the file ca, or with none the system's. A nil dial dials directly.
-func NewTransport(ca string, dial Dial) (*http.Transport, error) {
-	transport := &http.Transport{DialContext: dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true, TLSClientConfig: &tls.Config{}}
-	if dial == nil {
-		transport.DialContext = new(net.Dialer).DialContext
-	}
-	if ca != "" {
-		pem, err := os.ReadFile(ca)
-		if err != nil {
-			return nil, fmt.Errorf("read the server's certificates: %w", err)
-		}
-		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
-		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no PEM certificate", ca)
-		}
-	}
-	return transport, nil
-}
-
 // CheckRedirect is for http.Client.
 func CheckRedirect(req *http.Request, via []*http.Request) error {
 	// Go would repeat a redirected PROPFIND as a GET.
 	if len(via) >= 10 || req.Method != via[0].Method {
 		return http.ErrUseLastResponse
+	}
+	if token := via[0].Header.Get("Authorization"); strings.HasPrefix(token, "Bearer ") && leadsToDataServer(req, via) {
+		req.Header.Set("Authorization", token)
 	}
 	if via[0].URL.Scheme != "https" || req.URL.Scheme == "https" {
 		return nil
@@ -65,6 +48,15 @@ func CheckRedirect(req *http.Request, via []*http.Request) error {
 	}
 	return nil
 }
+
+// leadsToDataServer reports whether the server that was trusted with a token has named another for the same file, safely,
+// and has given the URL no credential of its own: an object store refuses a request that has two.
+func leadsToDataServer(req *http.Request, via []*http.Request) bool {
+	inClear := func(hop *http.Request) bool { return hop.URL.Scheme != "https" }
+	return !inClear(req) && !slices.ContainsFunc(via, inClear) && path.Base(req.URL.Path) == path.Base(via[0].URL.Path) && !signed.MatchString(req.URL.RawQuery)
+}
+
+var signed = regexp.MustCompile(`(?i)(^|&)(authz|sig|([a-z-]+-)?signature)=`)
 
 // Below is the URL of a name under base. It escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
 func Below(base url.URL, name string) *url.URL {
@@ -90,24 +82,6 @@ func Adler32(resp *http.Response) *uint32 {
 		}
 	}
 	return nil
-}
-
-// Token reads a bearer token from a file. With no file there is none.
-func Token(file string) (string, error) {
-	if file == "" {
-		return "", nil
-	}
-	words, err := readWords(file, 1, 1, "one bearer token")
-	return strings.Join(words, ""), err
-}
-
-// SetToken puts the token in a file on a request.
-func SetToken(req *http.Request, file string) error {
-	token, err := Token(file)
-	if token != "" {
-		req.Header.Set("Authorization", "Bearer "+token)
-	}
-	return err
 }
 
 // A Bucket is what an s3+http or s3+https URL names. It is addressed by path.

@@ -9,13 +9,14 @@ import (
 	"hash/fnv"
 	"io"
 	"io/fs"
-	"net"
 	"net/url"
 	"path"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/internal/data/remote"
 )
 
 // An error that is not ErrMissing or ErrInvalid may pass, so the caller tries again later.
@@ -108,15 +109,9 @@ func stamp(marks ...string) uint64 {
 type Config struct {
 	// Location is a directory, or an http, https, s3+http or s3+https URL.
 	Location string
-	// Credentials names a file, read again for each request so that it can be renewed. It holds a
-	// bearer token, or for S3 an access key, a secret key and optionally a session token.
-	Credentials string
-	// CA names a file of PEM certificates to trust instead of the system's.
-	CA string
 	// Roster names the file in which an XRootD cluster's data servers are remembered.
 	Roster string
-	// Dial makes the connections; nil dials directly.
-	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	remote.Access
 }
 
 // Remote reports whether the archive is reached by a URL.
@@ -132,7 +127,9 @@ func Open(cfg Config) (Archive, error) {
 }
 
 func openBackend(cfg Config) (backend, error) {
-	if !cfg.Remote() {
+	if !cfg.Remote() && cfg.Cert+cfg.OAuth != "" {
+		return nil, errors.New("an archive that is a folder takes no certificate or OAuth client")
+	} else if !cfg.Remote() {
 		return openDirectory(cfg.Location)
 	}
 	base, err := url.Parse(cfg.Location)

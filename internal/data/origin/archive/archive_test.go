@@ -18,6 +18,7 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -194,7 +195,7 @@ func TestWebDAVWithARenewedTokenAndRedirects(t *testing.T) {
 	defer server.Close()
 	token := t.TempDir() + "/token"
 	check(t, os.WriteFile(token, []byte("old"), 0o600))
-	a := open(t, Config{Location: server.URL + "/data/", Credentials: token})
+	a := open(t, Config{Location: server.URL + "/data/", Access: remote.Access{Credentials: token}})
 	if _, _, err := read(t, a, "run2", 0, 1); err == nil || errors.Is(err, ErrMissing) || errors.Is(err, ErrInvalid) {
 		t.Errorf("a refused token must make readers wait, and gave %v", err)
 	}
@@ -218,7 +219,7 @@ func TestPlainHTTPServesFilesButNoFolders(t *testing.T) {
 
 func TestBadLocationsAreRefused(t *testing.T) {
 	for _, cfg := range []Config{{Location: t.TempDir() + "/absent"}, {Location: "root://127.0.0.1/x"}, {Location: "s3+http://127.0.0.1"},
-		{Location: "http://me:secret@127.0.0.1/"}, {Location: "http://127.0.0.1/", Credentials: os.DevNull}, {Location: "https://127.0.0.1/", CA: os.DevNull}} {
+		{Location: "http://me:secret@127.0.0.1/"}, {Location: "http://127.0.0.1/", Access: remote.Access{Credentials: os.DevNull}}, {Location: "https://127.0.0.1/", Access: remote.Access{CA: os.DevNull}}} {
 		if _, err := Open(cfg); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%+v: %v", cfg, err)
 		}

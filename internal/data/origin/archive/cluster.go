@@ -171,7 +171,7 @@ func addCopy(file *Entry, other Entry, at webDAV) (*Entry, error) {
 func (d webDAV) member(address string) webDAV {
 	s := *d.server
 	s.base.Host = address
-	if scheme := d.memberScheme.Load(); scheme != nil && d.credentials == "" { // a token never goes from https to http
+	if scheme := d.memberScheme.Load(); scheme != nil && !d.access.HasToken() { // a token never goes from https to http
 		s.base.Scheme = *scheme
 	}
 	d.server, d.xrootPort, d.inCluster = &s, "", true

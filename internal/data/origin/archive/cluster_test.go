@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -50,7 +51,7 @@ func TestRealXRootDCluster(t *testing.T) {
 		}
 	}
 	check(t, os.WriteFile(top+"/token", []byte("eyJ0eXAiOiJKV1QifQ.e30.c2ln\n"), 0o600))
-	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Credentials: top + "/token"})
+	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), Access: remote.Access{CA: top + "/cert.pem", Credentials: top + "/token"}})
 	waittest.Until(t, "the cluster to form", func() bool {
 		servers, _ := a.(*guarded).backend.(webDAV).dataServers(t.Context(), fmt.Sprint("localhost:", port), "/", 0)
 		return len(servers) == 3

@@ -3,14 +3,17 @@ package archive
 import (
 	"cmp"
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unicode"
 
@@ -21,11 +24,21 @@ import (
 // A server may take this long to find a file, or between two bytes of it. dCache gives itself 300 s to find a pool.
 const serverPatience = 6 * time.Minute
 
+const (
+	// longSilence tells a server that has looked for a file until its own time ran out from one that is down.
+	longSilence = time.Minute
+	// A busy server is asked so many times, after pauses that double from firstPause unless it names one up to longestPause.
+	mostTries                = 4
+	firstPause, longestPause = 100 * time.Millisecond, 10 * time.Second
+)
+
+var errHungUp = errors.New("it closed the connection after a long silence, as dCache does while a file comes from tape")
+
 // server reads files by HTTP. It asks only for HEAD and one range at a time,
 // which every storage system gets right, and follows redirects afresh each time.
 type server struct {
 	base      url.URL
-	transport *http.Transport
+	access    *remote.Client
 	client    *http.Client
 	authorize func(*http.Request) error
 	xrootd    *atomic.Bool // it has been seen to be XRootD
@@ -34,12 +47,12 @@ type server struct {
 func (s *server) String() string { return s.base.Host }
 
 func newServer(base *url.URL, cfg Config) (*server, error) {
-	transport, err := remote.NewTransport(cfg.CA, cfg.Dial)
+	access, err := cfg.Open(base)
 	if err != nil {
 		return nil, err
 	}
-	client := &http.Client{Transport: keepPath{transport}, CheckRedirect: remote.CheckRedirect}
-	return &server{base: *base, transport: transport, client: client, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}, nil
+	client := &http.Client{Transport: keepPath{access}, CheckRedirect: remote.CheckRedirect}
+	return &server{base: *base, access: access, client: client, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}, nil
 }
 
 func (s *server) url(name string) *url.URL { return remote.Below(s.base, name) }
@@ -58,12 +71,16 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := liveness.Watch(cancel, liveness.Limit{After: serverPatience, Err: liveness.ErrSilent})
 	context.AfterFunc(ctx, watchdog.Stop)
+	began := time.Now()
 	resp, err := s.client.Do(req.WithContext(ctx))
 	// Its URL may be a redirect's, with a secret in it.
 	if urlErr := new(url.Error); errors.As(err, &urlErr) {
 		err = urlErr.Err
 	}
 	if err != nil {
+		if ctx.Err() == nil && time.Since(began) > longSilence && (errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET)) {
+			err = errHungUp
+		}
 		cancel(nil)
 		return nil, fmt.Errorf("%s: %w", s.base.Host, err)
 	}
@@ -78,6 +95,36 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 		return nil, questionMark(u.Path)
 	}
 	return resp, nil
+}
+
+// ask is do for a request that may be repeated. One refusal by a busy server would otherwise undo a whole listing.
+func (s *server) ask(ctx context.Context, method string, u *url.URL, header http.Header, content string) (*http.Response, error) {
+	for try := 1; ; try++ {
+		resp, err := s.do(ctx, method, u, header.Clone(), strings.NewReader(content))
+		if errors.Is(err, errHungUp) && try < mostTries {
+			continue
+		} else if err != nil || !busy(resp) || try == mostTries {
+			return resp, err
+		}
+		pause := firstPause<<(try-1) + rand.N(firstPause)
+		if seconds, err := strconv.ParseUint(resp.Header.Get("Retry-After"), 10, 16); err == nil {
+			pause = max(pause, time.Duration(seconds)*time.Second)
+		}
+		if pause > longestPause {
+			return resp, nil
+		}
+		if _ = resp.Body.Close(); !sleep(ctx, pause) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func busy(resp *http.Response) bool {
+	switch resp.StatusCode {
+	case http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
+		return true
+	}
+	return resp.StatusCode == http.StatusInternalServerError && !remote.IsXRootD(resp) // which says that of faults that last
 }
 
 // keepPath mends the redirects of XRootD 5, which escape nothing, so that "a%20b" would lead to "a b" and "a\t" to "a".
@@ -111,6 +158,10 @@ func (s *server) refusal(name string, resp *http.Response) error {
 		return missing(name)
 	}
 	if resp.StatusCode == http.StatusForbidden {
+		var s3 struct{ Code string }
+		if xml.NewDecoder(io.LimitReader(resp.Body, 16<<10)).Decode(&s3) == nil && s3.Code == "InvalidObjectState" {
+			return fmt.Errorf("%q is in an archival storage class at %s: jobs wait until it is restored there", name, s.base.Host)
+		}
 		return fmt.Errorf("%s answers %w for %q", s.base.Host, errForbidden, name)
 	}
 	return fmt.Errorf("%s answers %q for %q", s.base.Host, resp.Status, name)
@@ -119,7 +170,7 @@ func (s *server) refusal(name string, resp *http.Response) error {
 var errForbidden = errors.New(`"403 Forbidden"`)
 
 func (s *server) head(ctx context.Context, name string) (_ Entry, contentType string, _ error) {
-	resp, err := s.do(ctx, http.MethodHead, s.url(name), nil, nil)
+	resp, err := s.ask(ctx, http.MethodHead, s.url(name), nil, "")
 	if err != nil {
 		return Entry{}, "", err
 	}
@@ -162,7 +213,7 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 	if length == 0 {
 		return nothing()
 	}
-	resp, err := s.do(ctx, http.MethodGet, s.url(name), http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}, nil)
+	resp, err := s.ask(ctx, http.MethodGet, s.url(name), http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}, "")
 	if err != nil {
 		return nil, 0, err
 	}

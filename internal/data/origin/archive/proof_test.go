@@ -15,6 +15,8 @@ import (
 
 	"golang.org/x/net/webdav"
 
+	"example.org/tess/internal/data/remote"
+	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/platform/diskturns"
 )
 
@@ -228,8 +230,7 @@ func TestATokenDoesNotFollowARedirectToPlainHTTP(t *testing.T) {
 	defer door.Close()
 	token := t.TempDir() + "/token"
 	put(t, token, "s3cret")
-	a := open(t, Config{Location: door.URL, Credentials: token})
-	a.(*guarded).backend.(webDAV).transport.TLSClientConfig = door.Client().Transport.(*http.Transport).TLSClientConfig
+	a := open(t, Config{Location: door.URL, Access: remote.Access{Credentials: token, CA: remotetest.Authority(t, door)}})
 	if got, _, err := read(t, a, "f", 0, 3); err != nil || string(got) != "abc" {
 		t.Errorf("got %q, %v", got, err)
 	}

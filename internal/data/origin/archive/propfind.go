@@ -49,7 +49,7 @@ type unlisted struct {
 }
 
 func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davListing, err error) {
-	resp, err := s.do(ctx, "PROPFIND", u, http.Header{"Depth": {"1"}, "Content-Type": {"application/xml"}}, strings.NewReader(propfind))
+	resp, err := s.ask(ctx, "PROPFIND", u, http.Header{"Depth": {"1"}, "Content-Type": {"application/xml"}}, propfind)
 	if err != nil {
 		return l, err
 	}

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"testing"
 
+	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/data/remote/remotetest"
 	"example.org/tess/internal/platform/node/nodetest"
 )
@@ -22,7 +23,7 @@ func TestRealXRootD(t *testing.T) {
 	}
 	defer func() { check(t, exec.Command("bash", xrootdScript, "down", top+"/server").Run()) }()
 	conforms(t, open(t, Config{Location: "http://127.0.0.1:" + port}))
-	conforms(t, open(t, Config{Location: "https://127.0.0.1:" + port + "/", CA: top + "/server/cert.pem"}))
+	conforms(t, open(t, Config{Location: "https://127.0.0.1:" + port + "/", Access: remote.Access{CA: top + "/server/cert.pem"}}))
 	stampsChange(t, open(t, Config{Location: "http://127.0.0.1:" + port}), replaceIn(t, top+"/data"))
 }
 
@@ -31,7 +32,7 @@ func TestRealS3(t *testing.T) {
 	for name, data := range sample() {
 		bucket.Put("bucket/pre fix/"+name, data)
 	}
-	cfg := Config{Location: bucket.GetUrl(), Credentials: t.TempDir() + "/keys"}
+	cfg := Config{Location: bucket.GetUrl(), Access: remote.Access{Credentials: t.TempDir() + "/keys"}}
 	check(t, os.WriteFile(cfg.Credentials, []byte("reader\nwrong\n"), 0o600))
 	a := open(t, cfg)
 	if _, _, err := read(t, a, "run2", 0, 1); err == nil {

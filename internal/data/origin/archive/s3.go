@@ -23,6 +23,9 @@ func openS3(base *url.URL, cfg Config) (backend, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cfg.OAuth != "" {
+		return nil, errors.New("S3 takes keys, and no OAuth client")
+	}
 	s, err := newServer(&bucket.Base, cfg)
 	if err != nil {
 		return nil, err
@@ -121,7 +124,7 @@ func (s s3) entries(ctx context.Context, folder string) (map[string]bool, error)
 }
 
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {
-	resp, err := s.do(ctx, http.MethodGet, s.bucket.Query(query), nil, nil)
+	resp, err := s.ask(ctx, http.MethodGet, s.bucket.Query(query), nil, "")
 	if err != nil {
 		return page, err
 	}

@@ -9,10 +9,7 @@ import (
 // KeepRoster asks an XRootD cluster for its data servers until ctx ends, so that one which the manager drops
 // is missed though nothing was listed while it was up. For any other archive it only waits.
 func KeepRoster(ctx context.Context, a Archive, every func() time.Duration) error {
-	var d webDAV
-	if g, ok := a.(*guarded); ok {
-		d, _ = g.backend.(webDAV)
-	}
+	d, _ := webDAVOf(a)
 	for answered := false; d.roster != nil && d.roster.file != "" && ctx.Err() == nil; {
 		if !answered && !d.xrootd.Load() {
 			if resp, err := d.do(ctx, http.MethodOptions, d.url("."), nil, nil); err == nil {

@@ -22,7 +22,6 @@ const maxDepth = 64 // past this, the server is following a loop of symlinks
 // webDAV is an HTTP server that may also be able to list folders, or the manager of an XRootD cluster.
 type webDAV struct {
 	*server
-	credentials  string
 	xrootPort    string // if it is not that of its HTTP
 	xroot        *xrootClient
 	roster       *roster
@@ -31,7 +30,7 @@ type webDAV struct {
 }
 
 func openWebDAV(base *url.URL, cfg Config) (_ backend, err error) {
-	d, query := webDAV{credentials: cfg.Credentials, roster: &roster{file: cfg.Roster}, memberScheme: new(atomic.Pointer[string])}, base.Query()
+	d, query := webDAV{roster: &roster{file: cfg.Roster}, memberScheme: new(atomic.Pointer[string])}, base.Query()
 	d.xrootPort = query.Get("xroot-port")
 	if d.xrootPort != "" {
 		query.Del("xroot-port")
@@ -40,13 +39,21 @@ func openWebDAV(base *url.URL, cfg Config) (_ backend, err error) {
 	if d.server, err = newServer(base, cfg); err != nil {
 		return nil, err
 	}
-	d.authorize = func(req *http.Request) error { return remote.SetToken(req, d.credentials) }
-	d.xroot = &xrootClient{transport: d.transport, secure: base.Scheme == "https", token: d.token, idle: map[string][]*xrootSession{}}
-	_, err = d.token()
+	d.authorize = d.access.SetToken
+	d.xroot = &xrootClient{access: d.access, secure: base.Scheme == "https", idle: map[string][]*xrootSession{}}
+	if cfg.Credentials != "" {
+		_, err = d.access.Token(context.Background())
+	}
 	return d, err
 }
 
-func (d webDAV) token() (string, error) { return remote.Token(d.credentials) }
+// webDAVOf returns the server behind an archive, if it is of this kind.
+func webDAVOf(a Archive) (d webDAV, ok bool) {
+	if g, guarded := a.(*guarded); guarded {
+		d, ok = g.backend.(webDAV)
+	}
+	return d, ok
+}
 
 func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) error {
 	top, err := d.propfind(ctx, name, d.url(name))

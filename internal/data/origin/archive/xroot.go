@@ -9,11 +9,12 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"example.org/tess/internal/data/remote"
 )
 
 // XRootD's own protocol has the questions that its HTTP cannot ask: which servers make up a cluster, and all that a folder holds.
@@ -47,10 +48,9 @@ var errNoXroot = errors.New("no xroot session")
 
 // xrootClient keeps its sessions for a moment, since a listing has many questions for each server.
 type xrootClient struct {
-	transport *http.Transport
-	secure    bool // the archive's URL is https
-	token     func() (string, error)
-	silent    sync.Map // when an address last was
+	access *remote.Client
+	secure bool     // the archive's URL is https
+	silent sync.Map // when an address last was
 
 	mu   sync.Mutex
 	idle map[string][]*xrootSession
@@ -110,13 +110,17 @@ func (c *xrootClient) take(address string, wanted *xrootSession) *xrootSession {
 func (c *xrootClient) open(ctx context.Context, address string) (*xrootSession, error) {
 	ctx, cancel := context.WithTimeout(ctx, xrootGreeting)
 	defer cancel()
-	conn, err := c.transport.DialContext(ctx, "tcp", address)
+	transport, err := c.access.Transport()
+	if err != nil {
+		return nil, err
+	}
+	conn, err := transport.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
 	s := &xrootSession{conn: conn, close: func() { _ = conn.Close() }}
 	stop := context.AfterFunc(ctx, s.close)
-	if err := c.login(ctx, s, address); !stop() || err != nil {
+	if err := c.login(ctx, s, address, transport.TLSClientConfig.Clone()); !stop() || err != nil {
 		s.close()
 		return nil, cmp.Or(ctx.Err(), err)
 	}
@@ -165,8 +169,8 @@ func (c *xrootClient) locate(ctx context.Context, address, path string, options 
 	return places, err
 }
 
-func (c *xrootClient) login(ctx context.Context, s *xrootSession, address string) error {
-	token, err := c.token()
+func (c *xrootClient) login(ctx context.Context, s *xrootSession, address string, config *tls.Config) error {
+	token, err := c.access.Token(ctx)
 	if err != nil {
 		return err
 	}
@@ -189,7 +193,6 @@ func (c *xrootClient) login(ctx context.Context, s *xrootSession, address string
 	case err != nil:
 		return err
 	case s.flags&xrootGoToTLS != 0:
-		config := c.transport.TLSClientConfig.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		s.conn = tls.Client(s.conn, config)
 	case needsTLS:
@@ -207,7 +210,7 @@ func (c *xrootClient) login(ctx context.Context, s *xrootSession, address string
 	case strings.Contains(ways, "P=unix"):
 		_, _, err = s.call(ctx, xrootAuth, []byte{12: 'u', 'n', 'i', 'x'}, "unix\x00tess tess\x00")
 	case !strings.Contains(ways, "P=host"):
-		err = fmt.Errorf("it wants a login by %q, and tess has only unix, and ztn with --archive-credentials", ways)
+		err = fmt.Errorf("it wants a login by %q, and tess has only unix, and ztn with a token; with a certificate alone, name the files or take them from Rucio", ways)
 	}
 	return err
 }

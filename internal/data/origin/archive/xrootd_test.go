@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/tess/internal/data/remote"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -105,7 +106,7 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	stopSecond := member(2, env...)
 	roster := top + "/data-servers"
 	reopen := func() Archive {
-		return open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Roster: roster})
+		return open(t, Config{Location: fmt.Sprint("https://localhost:", port), Access: remote.Access{CA: top + "/cert.pem"}, Roster: roster})
 	}
 	a := reopen()
 	formed := func(want int) {
@@ -189,7 +190,7 @@ func TestRealXRootDClusterListsWhatOneOfItsHoldersHasGivenUp(t *testing.T) {
 	for at, disk := range disks {
 		xrootd(t, env, "member", top+"/server"+at, port+3, at, disk)
 	}
-	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem"})
+	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), Access: remote.Access{CA: top + "/cert.pem"}})
 	d := a.(*guarded).backend.(webDAV)
 	waittest.Until(t, "the cluster to form", func() bool {
 		servers, _ := d.dataServers(t.Context(), fmt.Sprint("localhost:", port), "", 0)

@@ -1,4 +1,4 @@
-// Package remotetest starts real storage servers on loopback, or skips the test where they are not installed.
+// Package remotetest starts real storage servers on loopback, or skips the test where they are not installed. It has mocks of the services around them.
 package remotetest
 
 import (
@@ -74,8 +74,10 @@ type Server struct {
 }
 
 // XRootD starts a server with some more directives.
-func XRootD(t testing.TB, directives string) Server {
-	top, port := XRootDFolder(t), fmt.Sprint(nodetest.FreePorts(t, 1))
+func XRootD(t testing.TB, directives string) Server { return xrootdIn(t, XRootDFolder(t), directives) }
+
+func xrootdIn(t testing.TB, top, directives string) Server {
+	port := fmt.Sprint(nodetest.FreePorts(t, 1))
 	crash := startXRootD(t, top, directives, "origin", "server", writable(t, top+"/data"), port)
 	return Server{&api.Destination{Name: "xrootd", Url: "https://127.0.0.1:" + port, Ca: top + "/cert.pem"}, top + "/data", crash}
 }

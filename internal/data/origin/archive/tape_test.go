@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.org/tess/internal/data/remote/remotetest"
+)
+
+// onTape returns a function that reads a file as an origin does, and one that gives all that has been reported.
+func onTape(t *testing.T, site http.Handler) (read func(name string) error, reported func() error) {
+	a := open(t, Config{Location: "https://example.com//store/", Access: remotetest.InMemory(t, site)})
+	var mu sync.Mutex
+	var all error
+	tape := TapeOf(a)
+	go tape.Run(t.Context(), func(err error) { mu.Lock(); defer mu.Unlock(); all = errors.Join(all, err) })
+	return func(name string) error { tape.Await(t.Context(), name); return readable(t, a, name) },
+		func() error { mu.Lock(); defer mu.Unlock(); return all }
+}
+
+func TestFilesOnTapeAreRecalledTogether(t *testing.T) {
+	for _, eos := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			site := &remotetest.Tape{Disk: http.HandlerFunc(anyFile), Mount: time.Hour, EOS: eos}
+			read, reported := onTape(t, site)
+			began := time.Now()
+			var readers sync.WaitGroup
+			for i := range 100 {
+				time.Sleep(100 * time.Millisecond)
+				readers.Go(func() {
+					if err := read(fmt.Sprintf("a b/%d.tape", i/2)); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			if check(t, read("on-disk")); time.Since(began) > 11*time.Second {
+				t.Errorf("a file on disk was read after %v", time.Since(began))
+			}
+			readers.Wait()
+			check(t, reported())
+			if recalls, early := site.Counts(); recalls != 1 || early != 0 || time.Since(began) > 62*time.Minute {
+				t.Errorf("%d recalls and %d early reads, in %v", recalls, early, time.Since(began))
+			}
+
+			for range 10 {
+				says(t, read("a.lost.tape"), "403")
+			}
+			says(t, reported(), "the tape is torn")
+			time.Sleep(2 * tapeMemory)
+			_ = read("a.lost.tape")
+			if recalls, _ := site.Counts(); recalls != 3 {
+				t.Errorf("a recall that fails was asked for %d times, and should be once a minute", recalls-1)
+			}
+		})
+	}
+}
+
+func TestABrokenTapeAPIFailsNoRead(t *testing.T) {
+	for _, broken := range []string{"/archiveinfo", "/stage", "/stage/0"} {
+		for _, hangs := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				site := &remotetest.Tape{Mount: 100 * time.Hour}
+				read, reported := onTape(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					switch {
+					case strings.HasSuffix(r.URL.Path, ".tape"): // the door recalls it by itself
+						anyFile(w, r)
+					case !strings.HasSuffix(r.URL.Path, broken):
+						site.ServeHTTP(w, r)
+					case hangs:
+						<-t.Context().Done()
+					default:
+						w.WriteHeader(http.StatusForbidden)
+					}
+				}))
+				check(t, read("a.tape"))
+				says(t, reported(), "as if it were on disk")
+			})
+		}
+	}
+}
