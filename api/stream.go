@@ -34,5 +34,5 @@ func (p *Program) StreamsFiles() bool { return p.Streaming() == StreamAs_STREAM_
 
 // NeedsNights reports whether a pilot without NightsTag would run the program wrongly.
 func (p *Program) NeedsNights() bool {
-	return p.GetWholeReads() || p.Streaming() == StreamAs_STREAM_AS_ROOT
+	return p.GetWholeReads() || p.GetSample() != 0 || p.Streaming() == StreamAs_STREAM_AS_ROOT
 }

@@ -67,13 +67,17 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 	return resp, err
 }
 
-// checkGPUs refuses to ask a leader of release 0.6 for GPUs, since it would ignore that. It lacks the call that is made here.
 func (c *Client) checkGPUs(ctx context.Context, wanted bool) error {
+	return c.checkKnown(ctx, wanted, "ask for GPUs, which need")
+}
+
+// checkKnown refuses to ask a leader of release 0.6 for what it would ignore. It lacks the call that is made here.
+func (c *Client) checkKnown(ctx context.Context, wanted bool, what string) error {
 	if !wanted {
 		return nil
 	}
 	if _, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{}); err != nil {
-		return fmt.Errorf("ask for GPUs, which need a grid of release 0.7: %w", err)
+		return fmt.Errorf("%s a grid of release 0.7: %w", what, err)
 	}
 	return nil
 }
@@ -87,7 +91,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	}
 	gpus := s.Spec.GetNeeds().WantsGPUs() || slices.ContainsFunc(s.Spec.GetJobs(), func(j *api.JobSpec) bool { return j.GetNeeds().WantsGPUs() })
 	if err == nil {
-		err = c.checkGPUs(ctx, gpus)
+		err = cmp.Or(c.checkGPUs(ctx, gpus), c.checkKnown(ctx, s.Spec.GetProgram().GetSample() != 0, "ask for a sample, which needs"))
 	}
 	if err != nil {
 		return nil, err
@@ -363,9 +367,14 @@ func OutcomeWord(a *api.Attempt) string {
 
 // Jobs lists a task's jobs in order, following its retries: all of them, or those in one state.
 func (c *Client) Jobs(ctx context.Context, task uint64, state string) iter.Seq2[Job, error] {
+	return c.listJobs(ctx, &api.JobsRequest{Task: task, State: state})
+}
+
+func (c *Client) listJobs(ctx context.Context, first *api.JobsRequest) iter.Seq2[Job, error] {
 	return func(yield func(Job, error) bool) {
-		for from := uint32(0); ; {
-			page, err := c.Tasks.Jobs(ctx, &api.JobsRequest{Task: task, State: state, From: from, Limit: 5000})
+		req := proto.CloneOf(first)
+		for req.Limit = 5000; ; {
+			page, err := c.Tasks.Jobs(ctx, req)
 			if err != nil {
 				yield(Job{}, err)
 				return
@@ -378,7 +387,7 @@ func (c *Client) Jobs(ctx context.Context, task uint64, state string) iter.Seq2[
 			if page.Next == nil {
 				return
 			}
-			from = page.GetNext()
+			req.From = page.GetNext()
 		}
 	}
 }

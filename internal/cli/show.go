@@ -96,6 +96,9 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.row("Each", sweep.GetName()+"="+strings.Join(sweep.GetValues(), ","))
 	}
 	out.pair("Entries", describeEntries(program))
+	if share := program.GetSample(); share > 0 {
+		out.row("Sample", fmt.Sprintf("only %.6g%% of each file", 100*share))
+	}
 	out.pair("Columns", strings.Join(program.GetColumns(), ","))
 	if program.GetStayUp() {
 		out.row("Stays up", "from step to step")

@@ -20,7 +20,9 @@ func newStatusCommand() *cobra.Command {
 		Long: `Count a task's jobs by state, following its retries. Without a task, list your tasks, newest first.
 
 A task is queued, running, held, done (every job committed, or was left out by --skip-failed), failed or cancelled.
-A task over another's outputs counts as one job until it starts.`,
+A task over another's outputs counts as one job until it starts.
+
+Progress counts finished steps or entries, also of jobs that have yet to commit. The time left supposes that the task keeps its slots.`,
 		Args: wantArgs(0, 1),
 	}
 	asJSON := jsonFlag(cmd)
@@ -42,7 +44,9 @@ A task over another's outputs counts as one job until it starts.`,
 			}
 			listed = append(listed, s)
 			if err == nil && *asJSON {
-				err = printJSON(cmd.OutOrStdout(), s)
+				line := plainMessage(s)
+				line["eta_s"] = s.EtaS // null if it is not known
+				err = printJSON(cmd.OutOrStdout(), line)
 			}
 			if err != nil {
 				return err
@@ -57,14 +61,14 @@ A task over another's outputs counts as one job until it starts.`,
 
 func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
 	out := newTable(cmd.OutOrStdout(),
-		"TASK", "STATE", "TOTAL", "QUEUED", "RUNNING", "HELD", "COMMITTED", "FAILED", "CANCELLED", "SUBMITTED", "USER", "NAME")
+		"TASK", "STATE", "TOTAL", "QUEUED", "RUNNING", "HELD", "COMMITTED", "FAILED", "CANCELLED", "PROGRESS", "LEFT", "SUBMITTED", "USER", "NAME")
 	for _, s := range tasks {
 		name := s.GetName()
 		if s.GetRetryOf() != 0 {
 			name = strings.TrimSpace(fmt.Sprintf("%s (retry of %d)", name, s.GetRetryOf()))
 		}
 		out.row(s.GetTask(), s.GetState(), s.GetTotal(), s.GetQueued(), s.GetRunning(), s.GetHeld(), s.GetCommitted(),
-			s.GetFailed(), s.GetCancelled(), humanTime(s.GetSubmittedMs()), s.GetUser(), name)
+			s.GetFailed(), s.GetCancelled(), client.Percent(s.GetProgress()), client.TimeLeft(s), humanTime(s.GetSubmittedMs()), s.GetUser(), name)
 		if s.GetState() == client.Held && s.GetReason() != "" {
 			defer note(cmd, "Task %d is held: %s", s.GetTask(), s.GetReason())
 		} else if s.GetReason() != "" {
@@ -76,6 +80,12 @@ func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
 			if len(tasks) == 1 || s.Undelivered() {
 				defer note(cmd, "Task %d: %s.", s.GetTask(), printable(line))
 			}
+		}
+		if s.GetRetrying() > 0 {
+			defer note(cmd, "Task %d has jobs that have failed and are being tried again: see `tess why %[1]d`.", s.GetTask())
+		}
+		if len(tasks) == 1 && s.GetState() == client.Running {
+			defer note(cmd, "Task %d: %s.", s.GetTask(), client.Headway(s))
 		}
 		if s.GetUnsaved() > 0 {
 			defer note(cmd, "Task %d has %s whose saves are not being kept: see `tess why %[1]d`.", s.GetTask(), counted(s.GetUnsaved(), "running job"))

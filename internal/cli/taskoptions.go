@@ -61,6 +61,8 @@ type taskOptions struct {
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
 	PerStep      uint64         `yaml:"entries-per-step"`
+	Sample       string         `yaml:"sample"`
+	Preview      bool           `yaml:"preview"`
 	StayUp       bool           `yaml:"stay-up"`
 	Merge        words          `yaml:"merge"`
 	KeepSteps    bool           `yaml:"keep-steps"`
@@ -136,6 +138,8 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
+	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, in ten even stretches (default all)")
+	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
 	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
 	f.Var(&o.Merge, "merge", "join the steps' outputs with this `CMD`, run once for each output, with {output} and {parts}")
 	f.BoolVar(&o.KeepSteps, "keep-steps", false, "keep each step's outputs in step-K/ instead of merging them")
@@ -195,13 +199,14 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	}
 	needs, needsErr := o.needs()
 	env, envErr := o.Env.byName("env")
+	sample, sampleErr := parseSample(o.Sample)
 	spec := &api.TaskSpec{
 		Name: o.Name, Software: o.Software, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
 		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Reuse: o.Reuse, Private: o.Private, Priority: o.Priority, Keeping: o.keeping(),
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
-			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp, WholeReads: o.WholeReads,
+			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp, Sample: sample, Preview: o.Preview, WholeReads: o.WholeReads,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}
@@ -232,7 +237,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(o.applyChain(spec), needsErr, envErr, s.Check(), o.checkImageEnv(spec))
+	err := errors.Join(o.applyChain(spec), needsErr, envErr, sampleErr, s.Check(), o.checkImageEnv(spec))
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}

@@ -30,6 +30,7 @@ If the task is being delivered or exported, it exits 0 only once all is there an
 	}
 	var timeout units.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up after this `TIME`, such as 90m (default: never)")
+	cmd.Flags().Bool("progress", false, "print the progress on standard output, a line twice a second, for another program to show")
 	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
 		return waitFor(cmd, c, t.task, timeout)
 	})
@@ -44,7 +45,12 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 	}
 	bar := newProgress(cmd.ErrOrStderr())
 	status, err := c.Wait(ctx, task, func(s *api.TaskStatus) {
-		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), cmp.Or(s.GetReason(), deliveryProgress(s), client.Summary(s)))
+		if asLines, _ := cmd.Flags().GetBool("progress"); asLines {
+			fmt.Fprintln(cmd.OutOrStdout(), printable(cmp.Or(s.GetReason(), deliveryProgress(s), client.Headway(s))))
+			return
+		}
+		ended := s.GetProgress() + float64(s.GetFailed()+s.GetCancelled())/float64(max(s.GetTotal(), 1))
+		bar.show(int(1000*ended), 1000, cmp.Or(s.GetReason(), deliveryProgress(s), client.Headway(s)+"; "+client.Summary(s)))
 	})
 	bar.clear()
 	deadline, limited := ctx.Deadline()

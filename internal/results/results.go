@@ -52,8 +52,9 @@ type Manifest struct {
 
 // ManifestLineage says what the outputs come from, and what they leave out.
 type ManifestLineage struct {
-	Code        []*api.Code     `json:"code"`     // of the task, its retries and the tasks before it
-	LeftOut     []*api.Omission `json:"left_out"` // by a trial or by --skip-failed
+	Code        []*api.Code     `json:"code"`              // of the task, its retries and the tasks before it
+	LeftOut     []*api.Omission `json:"left_out"`          // by a trial, a sample or --skip-failed
+	Sampled     bool            `json:"sampled,omitempty"` // this task or one before it ran only a sample, whose share is in LeftOut
 	MoreLeftOut uint64          `json:"more_left_out,omitempty"`
 }
 
@@ -198,6 +199,7 @@ func (m *Writer) Finish(lineage *api.Lineage) error {
 	}
 	fields, err := json.Marshal(ManifestLineage{
 		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
+		Sampled: slices.ContainsFunc(lineage.GetLeftOut(), func(o *api.Omission) bool { return o.GetSample() > 0 }),
 	})
 	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0)
 	return errors.Join(err, m.text.Flush())

@@ -26,6 +26,10 @@ func checkEntries(spec *api.TaskSpec) error {
 		return invalid("--stay-up and --checkpoint exclude each other: a program that stays up is saved at the end of each step")
 	case tree == "" && p.GetEntriesPerStep() > 0:
 		return invalid("--entries-per-step needs --entries, to name the tree")
+	case !(p.GetSample() >= 0 && p.GetSample() < 1):
+		return invalid("--sample must be above 0 and below 100%%")
+	case tree == "" && (p.GetSample() > 0 || p.GetPreview()):
+		return invalid("--sample and --preview need --entries, to name the tree; --max-jobs tries a few whole jobs")
 	case tree == "":
 		return nil
 	case len(tree) > maxName || strings.ContainsFunc(tree, isControl):

@@ -117,6 +117,9 @@ func (l *lineageReader) read(task uint64) error {
 	if original := chain[0].Info.GetRetryOf(); original != 0 {
 		l.leaveOut(&api.Omission{Task: task, Reason: fmt.Sprintf("it is a retry, and has only some jobs of task %d", original)})
 	}
+	if share := chain[0].Info.GetSpec().GetProgram().GetSample(); share != 0 {
+		l.leaveOut(&api.Omission{Task: task, Sample: share, Reason: fmt.Sprintf("it is a sample: it ran only %.6g%% of each file's entries", 100*share)})
+	}
 	for _, v := range chain {
 		if v.Progress.GetCommitted() > 0 {
 			l.lineage.Code = append(l.lineage.Code, codeOf(v))
@@ -229,7 +232,7 @@ func (l *lineageReader) noteEqual(all []*api.EqualInputs) {
 }
 
 func (l *lineageReader) leaveOut(o *api.Omission) {
-	name := fmt.Sprint(o.GetTask(), o.Job != nil, o.GetJob(), o.Step != nil, o.GetStep())
+	name := fmt.Sprint(o.GetTask(), o.Job != nil, o.GetJob(), o.Step != nil, o.GetStep(), o.GetSample())
 	if l.left[name] {
 		return
 	}

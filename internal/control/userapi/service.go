@@ -7,6 +7,7 @@ package userapi
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,6 +16,7 @@ import (
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/delivery"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/progress"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/record"
@@ -30,6 +32,8 @@ type Live interface {
 	WhyWaiting(ctx context.Context, task uint64, job uint32) []string
 	// AddUsage fills in what running attempts have used so far.
 	AddUsage(ctx context.Context, running []*api.Attempt)
+	// Held returns what the pilots of running attempts have said of them, if possible within fresh.
+	Held(ctx context.Context, running []*api.Attempt, fresh time.Duration) map[*api.Attempt]*api.Held
 	// Unsaved counts the tasks' running attempts whose saves are not being kept, and names the job of one.
 	Unsaved(tasks []uint64) (attempts, job uint32)
 	datasets.Live
@@ -59,6 +63,7 @@ type Service struct {
 	tombstoned wakeups
 	trees      *taskSet
 	starts     *taskSet
+	figures    progress.Memo
 	cutLogs    cutLogs
 	outputs    taskLocks
 	retries    taskLocks // by original task: see lockRetries

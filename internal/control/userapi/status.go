@@ -39,11 +39,15 @@ func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskSta
 
 // Status implements api.TasksHandler.
 func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
-	return poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
+	status, err := poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
 		s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
 		delivering := s.GetState() == queue.Done && s.Copying()
 		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running && !delivering, err
 	})
+	if err == nil {
+		svc.addProgress(ctx, status)
+	}
+	return status, err
 }
 
 // ListTasks implements api.TasksHandler.
@@ -56,7 +60,7 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
 		}
 	}
-	return frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListTasksResponse, error) {
+	list, err := frontend.Browse(ctx, svc.front, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
 		wanted, seen := newSearch(req.GetSearch()), 0
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
@@ -76,6 +80,8 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 			return true, err
 		})
 	})
+	svc.addProgress(ctx, list.GetTasks()...)
+	return list, err
 }
 
 func (svc *Service) withRunTime(s *api.TaskStatus) *api.TaskStatus {
@@ -136,6 +142,9 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		resp.Lineage, equal = visible(ctx, r, all, status.GetUser()), all.GetEqualInputs()
 		return resp, err
 	})
+	if err == nil {
+		svc.addProgress(ctx, resp.GetStatus())
+	}
 	for i := 0; i < len(equal) && err == nil && req.GetCompareInputs(); i++ {
 		err = svc.Datasets.JudgeEqual(ctx, equal[i])
 		shown := resp.GetLineage().GetEqualInputs()[i]
@@ -154,6 +163,10 @@ func (svc *Service) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRe
 	resp, err := svc.listJobs(ctx, req)
 	if err != nil {
 		return nil, err
+	}
+	if req.GetWithPieces() { // whose caller has no use for fresh usage
+		svc.grantSaves(ctx, resp)
+		return resp, nil
 	}
 	var running []*api.Attempt
 	for _, job := range resp.GetJobs() {
@@ -194,13 +207,16 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 			}
 			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted) > 0)
 			seen += 1 + len(job.GetInputs())
+			if req.GetWithPieces() && err == nil {
+				err = addPieces(v, job)
+			}
 			if w := waits[v.ID]; job.GetState() == queue.Queued && w.Held {
 				job.State, job.Reason = queue.Held, w.Reason
 			} else if job.GetState() == queue.Queued {
 				job.Reason = w.Reason
 			}
 			if (req.GetState() == "" || req.GetState() == job.GetState()) && wanted.findsJob(req.GetTask(), job) {
-				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
+				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())+len(job.GetInputSizes())
 			}
 			return true, err
 		})

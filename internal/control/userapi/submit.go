@@ -141,7 +141,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 			return earlier, err
 		}
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
-		if t.info.GetWantsGpus() && !svc.Known(queue.Nights) { // an older leader would run its jobs without them
+		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
+		// An older leader would run its jobs without GPUs, and take a sample for all.
+		if (t.info.GetWantsGpus() || t.info.GetSampled()) && !svc.Known(queue.Nights) {
 			return earlier, frontend.ErrUpgrading
 		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {

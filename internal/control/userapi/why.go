@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/progress"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/syntax/units"
@@ -160,6 +161,9 @@ func (svc *Service) whyTask(ctx context.Context, r pebble.Reader, chain queue.Ch
 			return err
 		}
 	}
+	if err := svc.tellRetrying(chain, s, lines); err != nil {
+		return err
+	}
 	if s.GetHeld() > 0 {
 		lines.say("%s held: %s", jobsAre(s.GetHeld()), cmp.Or(s.GetReason(), fmt.Sprintf("see `tess jobs %d --state held`", s.GetTask())))
 		if slices.ContainsFunc(chain, func(v *queue.View) bool { return v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "" }) {
@@ -197,6 +201,32 @@ func (svc *Service) whyTask(ctx context.Context, r pebble.Reader, chain queue.Ch
 		return nil
 	}
 	lines.say("  they merge the outputs of jobs that have yet to commit")
+	return nil
+}
+
+// tellRetrying names the causes of failures that have yet to use up their jobs' tries.
+func (svc *Service) tellRetrying(chain queue.Chain, s *api.TaskStatus, lines *account) error {
+	const fewCauses = 3
+	survey, err := progress.Read(chain, s, svc.Queue.SomeRunning)
+	if err != nil {
+		return err
+	}
+	jobs, told := survey.Retrying(), map[string]bool{}
+	if len(jobs) > 0 {
+		lines.say("%s%s being tried again after failing", map[bool]string{false: "at least "}[survey.Exact()], jobsAre(uint32(len(jobs))))
+	}
+	for _, job := range jobs {
+		var last *api.Attempt
+		for _, run := range job.Earlier {
+			if a := run.GetAttempt(); retry.CostsTry(a.GetOutcome()) && !a.GetOutlived() {
+				last = a
+			}
+		}
+		if cause := fmt.Sprint(last.GetExitCode(), commonWords(last.GetReason())); last != nil && !told[cause] && len(told) < fewCauses {
+			told[cause] = true
+			lines.say("  %[1]d.%[2]d has used %[3]d of its %[4]d tries, and `tess logs %[1]d.%[2]d` has more: %[5]s", s.GetTask(), job.Number, job.History.GetTries(), retry.Tries, retry.Describe(last))
+		}
+	}
 	return nil
 }
 

@@ -64,6 +64,7 @@ func newService(n *node.Node, role api.Role, dir string, limit int64, room Room,
 	s.handle("POST "+versionRoute, s.compare)
 	s.handle("PUT "+versionRoute, s.save)
 	s.serveParts()
+	s.serveWatchers()
 	s.takeHandovers()
 	s.serveIncarnation()
 	s.doubts.Store(&doubts{before: s.began})

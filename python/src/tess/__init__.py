@@ -8,7 +8,7 @@ The package drives the `tess` command, and finds the grid as that does.
 
 from tess.command import Error, Unavailable, UsageError
 from tess.executor import Executor
-from tess.mapping import MapTask, Unchecked, map
+from tess.mapping import MapTask, Partial, Unchecked, map
 from tess.protocol import steps
 from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
@@ -17,6 +17,7 @@ __all__ = [
     "Executor",
     "MapTask",
     "Options",
+    "Partial",
     "Task",
     "TaskFailed",
     "Unavailable",

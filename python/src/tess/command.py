@@ -1,10 +1,14 @@
 """Calls to the `tess` command, which holds the rules for retries, failover, uploads and verification."""
 
 import re
+import select
 import shutil
 import subprocess
 import sysconfig
 import warnings
+from collections.abc import Callable
+from subprocess import DEVNULL, PIPE
+from typing import IO
 
 
 class Error(Exception):
@@ -24,12 +28,33 @@ def program() -> str:
     return shutil.which("tess", path=sysconfig.get_path("scripts")) or "tess"
 
 
-def run(*arguments: str, warn: str | None = None) -> str:
-    """Return what the command prints. Its notes that follow the pattern `warn` become a warning."""
+def _finish(command: list[str], follow: Callable[[str], None] | None) -> subprocess.CompletedProcess[str]:
+    with subprocess.Popen(
+        command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, encoding="utf-8", errors="replace"
+    ) as child:
+        try:
+            assert child.stdout and child.stderr
+            # Notes come only at the end, and may not fit their pipe.
+            while follow and _only_first_is_ready(child.stdout, child.stderr) and (line := child.stdout.readline()):
+                follow(line)
+            printed, notes = child.communicate()
+        except BaseException:
+            child.kill()
+            raise
+    return subprocess.CompletedProcess(command, child.returncode, printed, notes)
+
+
+def _only_first_is_ready(first: IO[str], second: IO[str]) -> bool:
+    both = select.poll()
+    both.register(first, select.POLLIN)
+    both.register(second, select.POLLIN)
+    return [descriptor for descriptor, _ in both.poll()] == [first.fileno()]
+
+
+def run(*arguments: str, warn: str | None = None, follow: Callable[[str], None] | None = None) -> str:
+    """Return what the command prints, or give each line to `follow`. Notes after the pattern `warn` are a warning."""
     try:
-        done = subprocess.run(
-            [program(), *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
-        )
+        done = _finish([program(), *arguments], follow)
     except FileNotFoundError:
         raise Error("the tess command is not on PATH") from None
     notes = re.sub(r"^note: its outputs go to .*\n", "", done.stderr, flags=re.MULTILINE).strip()  # which is no caveat

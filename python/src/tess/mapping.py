@@ -1,5 +1,6 @@
 """tess.map: a function over every entry of a dataset, reduced on the grid."""
 
+import math
 import os
 import sys
 import tempfile
@@ -9,7 +10,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Generic, TypeVar, Unpack, cast
+from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
 from tess import parcel
 from tess.command import Error, UsageError, run
@@ -17,6 +18,7 @@ from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, su
 
 if TYPE_CHECKING:  # the rest come late, so that a program that only calls steps() needs neither numpy nor cloudpickle
     from tess.checking import Caller
+    from tess.partial import Gleanings
 
 T = TypeVar("T")
 
@@ -33,10 +35,20 @@ MOST_COLUMN_BYTES = 64 << 10
 # By task, the classes that went with its functions. Its results are made of these, and not of copies.
 _classes: dict[int, dict[str, type]] = {}
 _callers: dict[int, "Caller"] = {}
+_gleanings: dict[int, "Gleanings"] = {}
 
 
 class Unchecked(UserWarning):
     """A result could not be compared with what the function gives at home."""
+
+
+class Partial(NamedTuple, Generic[T]):
+    """A first look at a map, which is not its result."""
+
+    value: T | None
+    """The reduction of the ranges that have finished, or None if none has."""
+    share: float
+    """Their share of the entries. It is below 1 until the value is the result, and all of it."""
 
 
 @dataclass(frozen=True)
@@ -50,9 +62,12 @@ class MapTask(Task, Generic[T]):
     def final_id(self) -> int:
         return self.reduce_id or self.id
 
-    def wait(self, timeout: float | None = None) -> None:
+    def done(self) -> bool:
+        return Task(self.final_id).done()
+
+    def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
         start = time.monotonic()
-        super().wait(timeout)
+        super().wait(timeout, progress=progress)
         if self.reduce_id:
             Task(self.reduce_id).wait(None if timeout is None else start + timeout - time.monotonic())
 
@@ -62,12 +77,43 @@ class MapTask(Task, Generic[T]):
         if self.id in _callers:
             _callers[self.id].release()
 
-    def result(self, timeout: float | None = None, *, check: bool = True, allow_equal_inputs: bool = False) -> T:
+    def partial(self, *, reduce: Callable[[T, T], T] | None = None) -> Partial[T]:
+        """Return at once the reduction of the ranges that have finished, and their share of the entries.
+
+        A task that has a `reduce` of its own needs it here if another session called `map`.
+        """
+        partials = self.partials(reduce=reduce)
+        if len(partials) > 1:
+            raise Error(f"there is a result for each of {', '.join(partials)}: call partials()")
+        return partials.popitem()[1]
+
+    def partials(self, *, reduce: Callable[[T, T], T] | None = None) -> dict[str, Partial[T]]:
+        """Return the same for each dataset or variation. Raise TaskFailed if the task has failed."""
+        from tess.partial import Gleanings
+
+        gleanings = _gleanings.setdefault(self.id, Gleanings(self.id, RESULT))
+        state, groups = gleanings.look(_classes.setdefault(self.id, {}), reduce)
+        if state == "failed":
+            self.wait()
+        found = {_name(group): Partial[T](value, float(group["share"])) for group, value in groups}
+        if state == "done" and Task(self.final_id).status()["state"] == "done":
+            results = self.results(progress=False)
+            return {name: Partial(results.get(name), share) for name, (_, share) in found.items()}
+        return {name: Partial(value, min(share, math.nextafter(1, 0))) for name, (value, share) in found.items()}
+
+    def result(
+        self,
+        timeout: float | None = None,
+        *,
+        check: bool = True,
+        allow_equal_inputs: bool = False,
+        progress: bool = True,
+    ) -> T:
         """Wait, and return the result. If the function raised, raise TaskFailed with its traceback and its file.
 
         With `check`, raise that too if the jobs lacked a file that is here, or computed something else than is here.
         """
-        results = self.results(timeout, check=check, allow_equal_inputs=allow_equal_inputs)
+        results = self.results(timeout, check=check, allow_equal_inputs=allow_equal_inputs, progress=progress)
         if len(results) > 1:
             raise Error(f"there is a result for each of {', '.join(results)}: call results()")
         if not results:
@@ -75,22 +121,25 @@ class MapTask(Task, Generic[T]):
         return results.popitem()[1]
 
     def results(
-        self, timeout: float | None = None, *, check: bool = True, allow_equal_inputs: bool = False
+        self,
+        timeout: float | None = None,
+        *,
+        check: bool = True,
+        allow_equal_inputs: bool = False,
+        progress: bool = True,
     ) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
         from tess.ledger import unseen
         from tess.results import Reader
         from tess.witness import Evidence
 
-        self.wait(timeout)
+        self.wait(timeout, progress=progress)
         results: dict[str, T] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:
             manifest = self.get(folder, allow_equal_inputs=allow_equal_inputs)
             for job in manifest["jobs"]:
-                labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
-                path = Path(folder, str(job["job"]), RESULT)
-                name = " ".join([job.get("dataset", ""), *labels]).strip()
+                path, name = Path(folder, str(job["job"]), RESULT), _name(job)
                 if not path.exists():
                     continue
                 values = (reader := Reader(path.read_bytes(), classes)).load()
@@ -116,6 +165,12 @@ class MapTask(Task, Generic[T]):
         if gaps := "; ".join(sorted({*evidence.gaps, gap} - {""})):
             warnings.warn(f"the result of task {self.id} is unchecked: {gaps}", Unchecked, stacklevel=3)
         return results
+
+
+def _name(job: dict[str, Any]) -> str:
+    """Return the key of a job's result: its dataset and labels."""
+    labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
+    return " ".join([job.get("dataset", ""), *labels]).strip()
 
 
 def _hint(names: list[str] | None) -> str | None:
@@ -157,9 +212,9 @@ def map(
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
-        options: Those of `submit` that apply, such as `memory`, `after`, `reuse` and `skip_failed`.
+        options: Those of `submit` that apply, such as `memory`, `after`, `reuse`, `sample` and `skip_failed`.
     """
-    from tess import checking, sending
+    from tess import checking, partial, sending
 
     if not callable(fn) or not all(given is None or callable(given) for given in (reduce, setup)):
         raise UsageError("fn, reduce and setup must be functions")
@@ -177,10 +232,10 @@ def map(
         chunk_size = int(chunk_size)
     work = parcel.Work(fn, reduce, setup, parcel.Reading(tree, names, chunk_size, starts_small), check)
     python = python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
-    join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
+    join = [python, parcel.NAME, "reduce" if reduce else partial.ADDS, "{output}", "{parts}"]
     send = options.get("send") or []
     sent = [os.fsdecode(path) for path in ([send] if isinstance(send, str | os.PathLike) else send)]
-    given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}"}
+    given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}", "preview": True}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
     given |= {**options, "dataset": dataset, "software": software}
@@ -202,6 +257,7 @@ def map(
         if check:
             caller.leave_fork(work, application)
         _classes[task.id], _callers[task.id] = contents.classes, caller
+        _gleanings[task.id] = partial.Gleanings(task.id, RESULT, reduce)
         for old in [known for known in _callers.values() if known.fork][:-MOST_FORKS]:
             old.release()
     if "input_task" not in options and not delivery["deliver"] and task.status()["total"] == 1:

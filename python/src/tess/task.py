@@ -6,12 +6,13 @@ import re
 import shlex
 import time
 from collections.abc import Iterable, Iterator, KeysView, Mapping, Sequence, Set
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, TypeAlias, TypedDict, Unpack
 
 from tess.command import Error, Unavailable, UsageError, run
+from tess.progress import Line
 
 Word: TypeAlias = str | os.PathLike[str]
 
@@ -52,12 +53,17 @@ class Task:
         """Return each job's state, as `tess jobs --json` does."""
         return [json.loads(line) for line in run("jobs", "--json", str(self.id)).split("\n") if line]
 
-    def wait(self, timeout: float | None = None) -> None:
+    def done(self) -> bool:
+        """Return whether the task has stopped: it is done, has failed, or is cancelled or held."""
+        return self.status()["state"] not in ("queued", "running")
+
+    def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
         """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
         start = time.monotonic()
         try:
-            run("wait", *limit, str(self.id), warn=SUCCESS)
+            with closing(Line(self.id)) as line:
+                run("wait", *limit, *["--progress"] * progress, str(self.id), warn=SUCCESS, follow=line.show)
         except Unavailable as error:
             if timeout is not None and time.monotonic() - start >= timeout - 0.1:  # the grid may notice it first
                 raise TimeoutError(f"task {self.id} carries on: {error}") from None
@@ -138,6 +144,8 @@ class Inputs(Needs, total=False):
     max_jobs: int
     priority: int
     entries_per_step: int
+    sample: str | float
+    preview: bool
     save_every: str
     after: Task | int | Sequence[Task | int]
     input_task: Task | int

@@ -1,0 +1,182 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/syntax/glob"
+)
+
+// Whoever may read a task's outputs may watch its saves and parts. A save may be replaced many times in a
+// round trip, so one request both finds the newest and reads it. The answer is its hash, its manifest, and the wanted files.
+
+const watchPath = "/v1/saved"
+
+// Wanted picks some of a parcel's files.
+type Wanted struct {
+	Patterns []string      `json:"patterns"`
+	Has      []parcel.Hash `json:"has"` // contents that are not to be sent
+}
+
+// Picks reports whether a name fits any of the patterns.
+func (w Wanted) Picks(name string) bool {
+	return slices.ContainsFunc(w.Patterns, func(pattern string) bool { return glob.Picks(pattern, name) })
+}
+
+// Of lists the files to send, each content once.
+func (w Wanted) Of(m *parcel.Manifest) (files []parcel.File) {
+	has := map[parcel.Hash]bool{}
+	for _, hash := range w.Has {
+		has[hash] = true
+	}
+	for _, f := range m.Files {
+		if !has[f.Hash] && w.Picks(f.Name) {
+			files, has[f.Hash] = append(files, f), true
+		}
+	}
+	return files
+}
+
+type watchRequest struct {
+	Wanted
+	Task    uint64       `json:"task"`
+	Job     uint32       `json:"job"`
+	Piece   uint32       `json:"piece"`
+	Handout uint64       `json:"handout"`
+	Oldest  uint32       `json:"oldest"`
+	Attempt uint32       `json:"attempt"`
+	Part    *parcel.Hash `json:"part"` // or else it asks for the newest save of the attempts from Oldest to Attempt
+}
+
+// mostPatterns bounds what one request may have a server do.
+const mostPatterns = 64
+
+func (s *service) serveWatchers() {
+	s.node.Handle("POST "+watchPath, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var req watchRequest
+		if err := json.NewDecoder(io.LimitReader(r.Body, 80*parcel.MaxFiles)).Decode(&req); err != nil || len(req.Patterns) > mostPatterns ||
+			slices.ContainsFunc(req.Patterns, func(pattern string) bool { return glob.Check(pattern) != nil }) {
+			http.Error(w, "the request is malformed, or has too many patterns", http.StatusBadRequest)
+			return
+		}
+		if req.Task == 0 || auth.Caller(r.Context()).GetReadsSaves() != req.Task {
+			http.Error(w, "the capability does not read this task's saves", http.StatusForbidden)
+			return
+		}
+		<-s.opened
+		for range triesPerCopy { // a save may be replaced just as it is opened
+			if s.show(w, req) {
+				return
+			}
+		}
+		http.Error(w, "it is not here", http.StatusNotFound)
+	}), auth.Data, api.Role_ROLE_CAPABILITY)
+}
+
+// show reports whether it has begun to answer. The caller notices an answer that is cut short.
+func (s *service) show(w io.Writer, req watchRequest) bool {
+	j, in, best := job{req.Task, req.Job, req.Piece, req.Handout}, s.parts, Version{}
+	if req.Part != nil {
+		best = Version{Attempt: req.Attempt, Hash: *req.Part}
+	}
+	for _, dir := range s.loadsOf {
+		for _, v := range dir.versions(j) {
+			if req.Part == nil && req.Oldest <= v.Attempt && v.Attempt <= req.Attempt && v.compare(best) > 0 {
+				in, best = dir, v
+			}
+		}
+	}
+	file, err := in.open(j, best)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	m, err := parcel.ReadManifest(file, best.Hash)
+	if err != nil {
+		return false
+	}
+	answer := []io.Reader{bytes.NewReader(m.Hash[:]), bytes.NewReader(m.Head())}
+	for _, f := range req.Of(m) {
+		answer = append(answer, io.NewSectionReader(file, f.Offset, f.Size))
+	}
+	_, _ = io.Copy(w, io.MultiReader(answer...))
+	return true
+}
+
+// Watch reads a piece's part from the caches, or else a recent save of it, and returns its manifest. It calls keep with each wanted file,
+// which must verify it. It asks each server once, and fails with ErrNone if those that answer have nothing.
+func (c *Client) Watch(ctx context.Context, capability string, piece *api.BegunPiece, wanted Wanted, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
+	id, path, regions := piece.GetId(), jobPath(piece.GetId()), piece.GetRegions()
+	req := watchRequest{Wanted: wanted, Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Handout: id.GetHandout(), Oldest: piece.GetOldest(), Attempt: id.GetAttempt()}
+	if part := piece.GetPart(); part != nil {
+		req.Part, path, regions = new(parcel.HashFrom(part.GetHash())), partsPath(id), []string{part.GetRegion()}
+	}
+	body, _ := json.Marshal(req) // cannot fail
+	var failure error
+	answered := false
+	ask := func(via *liveness.Client, servers []*api.Node) *parcel.Manifest {
+		lacking := 0
+		for _, n := range via.Prefer(servers, c.patience()) {
+			if lacking == copies && req.Part == nil || lacking > 0 && via.Avoided(n.GetAddress()) || errors.Is(failure, parcel.ErrLocal) {
+				break
+			}
+			call := liveness.Request{Method: http.MethodPost, Address: n.GetAddress(), Path: watchPath, Token: capability, Body: io.NopCloser(bytes.NewReader(body)), Size: int64(len(body))}
+			m, err := c.readShown(ctx, via, call, wanted, keep)
+			switch {
+			case err == nil:
+				return m
+			case liveness.Status(err) == http.StatusNotFound:
+				lacking, answered = lacking+1, true
+			default:
+				failure = err
+			}
+		}
+		return nil
+	}
+	for _, region := range regions {
+		if m := ask(c.caches, keepers(path, c.directory().Servers(api.Role_ROLE_CACHE, region))); m != nil {
+			return m, nil
+		}
+	}
+	if answered && req.Part == nil && !errors.Is(failure, parcel.ErrLocal) {
+		return nil, ErrNone
+	}
+	if m := ask(c.stores, keepers(path, placement.AtCentre(c.directory()))); m != nil {
+		return m, nil
+	} else if failure == nil {
+		failure = ErrNone
+	}
+	return nil, failure
+}
+
+func (c *Client) readShown(ctx context.Context, via *liveness.Client, req liveness.Request, wanted Wanted, keep func(parcel.File, io.Reader) error) (*parcel.Manifest, error) {
+	answer, err := via.Call(ctx, req, c.patience())
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	var hash parcel.Hash
+	if _, err := io.ReadFull(answer, hash[:]); err != nil {
+		return nil, err
+	}
+	m, err := parcel.ReadManifest(answer, hash)
+	if err != nil {
+		return nil, err
+	}
+	for _, f := range wanted.Of(m) {
+		if err := keep(f, answer); err != nil {
+			return nil, err
+		}
+	}
+	return m, nil
+}
