@@ -43,6 +43,8 @@ type Options struct {
 	Teach func(*api.Selection)
 	// Stdout and Stderr, if set, get the program's output as it comes.
 	Stdout, Stderr io.Writer
+	// Probe, if set, has it run only a part of the job. It is for rehearsals.
+	Probe *Probe
 }
 
 // Attempt is one run of a job, of a piece of it, or of the merge of its pieces.
@@ -70,6 +72,8 @@ type Attempt struct {
 	pace     pace.Job
 	progress saves.Progress
 	pacer    pacer
+	reusing  reusing
+	failed   *api.StepRange // the run that has ended it, if one has
 
 	counted  plan.Counted
 	friends  friendships
@@ -96,6 +100,8 @@ func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	a.spool = &outputs.Spool{Settings: r.cfg.Settings, Dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()
 	a.stdout, a.stderr = outputs.NewLog("stdout", a.spool, limit, opts.Stdout), outputs.NewLog("stderr", a.spool, limit, opts.Stderr)
+	a.reusing.a = a
+	opts.Probe.narrow(a)
 	return a
 }
 
@@ -135,10 +141,10 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	case a.leavesPart():
 		result, err = a.packPart(report)
 	default:
-		result, err = a.pack(files)
+		result, err = a.reusing.pack(files)
 	}
 	report.Usage = a.Usage()
-	report.Usage.ResumedLog = a.progress.Resumed
+	report.Usage.ResumedLog, report.Usage.FailedRun = a.progress.Resumed, a.failed
 	a.runner.disk.note(err)
 	if err == nil && a.opts.Ended != nil {
 		a.opts.Ended()
@@ -154,13 +160,16 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 		if !a.leavesPart() && a.b.GetProgram().GetEntries() != "" {
 			report.Skipped = a.progress.SkippedRanges()
 		}
+		if !a.leavesPart() {
+			a.reusing.describe(report.GetUsage())
+		}
 		return report, result
 	}
 	fault.Explain(report, a.blameSignal(err))
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
 		return report, nil
 	}
-	result, _ = a.pack(nil) // the reason matters more than the logs
+	result, _ = a.pack(nil, nil) // the reason matters more than the logs
 	return report, result
 }
 
@@ -175,9 +184,9 @@ func (a *Attempt) Close() {
 	a.spool.Remove()
 }
 
-func (a *Attempt) pack(files []outputs.File) (*parcel.Parcel, error) {
+func (a *Attempt) pack(files []outputs.File, note []byte) (*parcel.Parcel, error) {
 	return a.packWith(files, func() (*parcel.Parcel, error) {
-		return parcel.New(append(outputs.Sources("", files), a.stdout.Snapshot(), a.stderr.Snapshot()), nil)
+		return parcel.New(append(outputs.Sources("", files), a.stdout.Snapshot(), a.stderr.Snapshot()), note)
 	})
 }
 
@@ -212,8 +221,14 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 			a.vacate()
 		}
 	}()
+	if files, taken, err := a.reusing.takeWhole(ctx); taken || err != nil {
+		return files, err
+	}
 	a.watcher = learn.Watch(ctx, learn.Config{Binding: a.b, Reader: &a.runner.counter, Source: a.runner.cfg.Source, Teach: a.opts.Teach})
-	if err = a.prepare(ctx); err == nil {
+	if err = a.prepare(ctx); err == nil && a.opts.Probe.narrows(a) {
+		defer a.watcher.End(ctx, false)
+		return a.opts.Probe.run(ctx, a)
+	} else if err == nil {
 		err = a.runSteps(ctx)
 	}
 	a.watcher.End(ctx, err == nil)
@@ -262,6 +277,9 @@ func (a *Attempt) prepare(ctx context.Context) error {
 		Binding: a.b, Plan: a.plan, Span: a.span, Next: a.progress.Next(), Meter: a.meter, Wait: a.waitFor, Touched: a.watcher.Touched,
 		Streams: &a.runner.streams, Store: a.runner.store, Private: a.runner.cfg.Sandboxes.Isolation() != nil, Mounted: a.setup.tenant.Fuse,
 	}); err != nil {
+		return err
+	}
+	if err := a.reusing.load(ctx); err != nil {
 		return err
 	}
 	if a.opts.Admit != nil {

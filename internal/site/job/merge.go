@@ -69,7 +69,7 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 		return nil, err
 	}
 	if err := a.runOnce(ctx, args, name); err != nil {
-		return nil, err
+		return nil, a.opts.Probe.afterMerge(ctx, a, args, err)
 	}
 	return a.spool.Collect(a.box, []string{glob.Escape(name)})
 }

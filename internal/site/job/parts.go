@@ -13,6 +13,9 @@ func (a *Attempt) leavesPart() bool {
 	return trimmed || a.b.GetPiece() != nil && !a.plan.Gathers()
 }
 
+// fullParcel is the share of a parcel's list that outputs may take. The rest is for the logs and the note.
+const fullParcel = 0.99
+
 // parcelShare is how much of a parcel's list of files these take.
 func parcelShare(files []outputs.File) (share float64) {
 	const perName = 100 // bytes, besides the name
@@ -37,8 +40,7 @@ func (a *Attempt) fitPart(files []outputs.File) {
 
 // giveBack reports whether a step's outputs would overfill the piece's part. The piece then ends before that step.
 func (a *Attempt) giveBack(files []outputs.File) bool {
-	const most = 0.99 // the rest is for the logs and the note
-	if len(a.progress.Done) == 0 || a.filled+parcelShare(files) < most || !a.plan.Merges() || !a.leavesPart() {
+	if len(a.progress.Done) == 0 || a.filled+parcelShare(files) < fullParcel || !a.plan.Merges() || !a.leavesPart() {
 		return false
 	}
 	last := a.progress.Done[len(a.progress.Done)-1]

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
 	"example.org/tess/internal/site/gpu"
+	"example.org/tess/internal/site/job/earlier"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/image"
 	"example.org/tess/internal/site/job/local"
@@ -40,8 +41,9 @@ type Config struct {
 	Sandboxes *sandbox.Host
 	Source    stream.Source
 	// Checkpoints may be nil, and then progress is not kept.
-	Checkpoints Checkpoints
-	LoadPart    PartLoader
+	Checkpoints  Checkpoints
+	LoadPart     PartLoader
+	FetchEarlier earlier.Fetcher
 	// Settings gives the grid's current limits.
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.

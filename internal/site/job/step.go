@@ -27,7 +27,7 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]outputs.File, e
 	if a.plan.StaysUp() {
 		return a.runResident(ctx, step, end)
 	}
-	args, err := a.plan.Command(step, a.inputs.Name, append(a.counted.Placeholders(step, end), a.plan.Own(step, a.counted, a.friends.trees)...)...)
+	args, err := a.stepCommand(step, end)
 	if err != nil {
 		return nil, err
 	}
@@ -40,6 +40,10 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]outputs.File, e
 		return nil, err
 	}
 	return a.collectStep(step)
+}
+
+func (a *Attempt) stepCommand(step, end int) ([]string, error) {
+	return a.plan.Command(step, a.inputs.Name, append(a.counted.Placeholders(step, end), a.plan.Own(step, a.counted, a.friends.trees)...)...)
 }
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.

@@ -2,10 +2,10 @@ package job
 
 import (
 	"context"
-	"slices"
 	"strconv"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/saves"
@@ -15,6 +15,9 @@ import (
 func (a *Attempt) runSteps(ctx context.Context) error {
 	var took time.Duration
 	for step := a.progress.Next(); a.span.Claim(step+1) > step; step = a.progress.Next() {
+		if a.reusing.take(step) {
+			continue
+		}
 		if err := a.catchUp(ctx); err != nil {
 			return err
 		}
@@ -25,6 +28,7 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 		start := time.Now()
 		done, err := a.runOrSkip(ctx, step)
 		if err != nil {
+			a.failed = &api.StepRange{First: uint32(step), End: uint32(done.End)}
 			return a.plan.During(step, err)
 		}
 		took = time.Since(start)
@@ -47,6 +51,7 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done saves.Finished, e
 		return saves.Finished{End: step + 1}, err
 	}
 	limit, _ := a.span.Limit()
+	limit = a.reusing.upTo(step, limit)
 	end, err := a.reach(ctx, step, limit)
 	done.End = a.span.Claim(max(end, step+1))
 	if err == nil {
@@ -70,28 +75,33 @@ func (a *Attempt) joinSteps(ctx context.Context) ([]outputs.File, error) {
 			return nil, err
 		}
 	}
-	switch {
-	case a.plan.Merges():
+	if a.plan.Merges() {
 		merged, err := a.merge(ctx)
 		if a.unconfirmed(ctx, err) {
 			return nil, a.passOn(a.progress.Next()+1, err)
 		}
 		return merged, err
-	case a.plan.Steps() == 1 && !a.b.GetProgram().GetKeepSteps():
-		return a.progress.Done[0].Outputs, nil
 	}
 	var kept []outputs.File
-	runs := a.progress.Done
-	if a.b.GetProgram().GetEntries() != "" { // where a job was cut, some steps may have had no entries
-		runs = slices.DeleteFunc(slices.Clone(runs), saves.Finished.WasIdle)
-	}
-	for i, done := range runs {
-		for _, f := range done.Outputs {
-			f.Name = "step-" + strconv.Itoa(i) + "/" + f.Name
+	for i, folder := range stepFolders(a.b.GetProgram(), a.plan.Steps(), a.progress.Done) {
+		for _, f := range a.progress.Done[i].Outputs {
+			f.Name = folder + f.Name
 			kept = append(kept, f)
 		}
 	}
 	return kept, nil
+}
+
+// stepFolders returns what comes before the names of each run's outputs, in a job of so many steps that has no merge.
+func stepFolders(program *api.Program, steps int, runs []saves.Finished) []string {
+	folders, next := make([]string, len(runs)), 0
+	for i, done := range runs {
+		idle := program.GetEntries() != "" && done.WasIdle() // where a job was cut, some steps may have had no entries
+		if api.KeepsSteps(program, steps) && !idle {
+			folders[i], next = "step-"+strconv.Itoa(next)+"/", next+1
+		}
+	}
+	return folders
 }
 
 // collectStep takes the outputs of a step that the program has finished.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -36,10 +37,11 @@ type staged struct {
 
 // fetched is one input.
 type fetched struct {
-	done  chan struct{} // closed when file and err are set
-	file  *local.Item
-	err   error
-	stamp local.Stamp // of its link in the sandbox, once that is made
+	done   chan struct{} // closed when file and err are set
+	file   *local.Item
+	err    error
+	passed bool        // over, since its steps are to be reused
+	stamp  local.Stamp // of its link in the sandbox, once that is made
 }
 
 func openStaged(ctx context.Context, cfg Config) *staged {
@@ -125,6 +127,12 @@ func (in *staged) Await(ctx context.Context, box *sandbox.Sandbox, step int) err
 	in.box = box
 	from, to := in.readBy(step)
 	in.order(to)
+	for i := from; i < to; i++ {
+		if in.copies[i].passed {
+			in.copies[i] = fetched{done: make(chan struct{})}
+			in.orders <- i
+		}
+	}
 	in.again = false
 	if end, _ := in.Span.Limit(); step+1 < end {
 		next, _ := in.readBy(step + 1)
@@ -167,8 +175,29 @@ func (in *staged) show(i int) error {
 // order has the inputs below to fetched.
 func (in *staged) order(to int) {
 	for ; in.ordered < to; in.ordered++ {
-		in.orders <- in.ordered
+		if s := &in.copies[in.ordered]; in.offered(in.ordered) {
+			s.passed = true
+			close(s.done)
+		} else {
+			in.orders <- in.ordered
+		}
 	}
+}
+
+// offered reports whether the binding offers all the steps that read a file.
+func (in *staged) offered(i int) bool {
+	var work []*api.Reused
+	for _, o := range in.Binding.GetReuse().GetOffers() {
+		work = append(work, o.GetWork())
+	}
+	first := in.Next
+	end, _ := in.Span.Limit()
+	if !in.common {
+		base := int(in.Binding.GetPiece().GetFirstInputStep())
+		from, to := in.Plan.Listed.Reading(i / in.Plan.Width())
+		first, end = base+from, base+to
+	}
+	return api.Covered(work, first, end)
 }
 
 // ahead returns the end of the inputs, from next on, that are worth fetching before their steps.

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 
@@ -85,6 +86,26 @@ func Sources(prefix string, files []File) []parcel.Source {
 		}
 	}
 	return list
+}
+
+// Adopt takes over some members of a parcel, given in name order, that have been unpacked in dir.
+func Adopt(dir string, members []parcel.File) (files []File, _ error) {
+	for _, member := range members {
+		stamp, err := local.StampOf(filepath.Join(dir, member.Name))
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, File{Name: member.Name, Executable: member.Executable, Stamp: stamp})
+	}
+	// The files were verified before they were stamped, so they are read once more.
+	again, err := parcel.New(Sources("", files), nil)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(again.Files, members, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
+		return nil, local.Stamp{Path: dir}.Damaged()
+	}
+	return files, nil
 }
 
 // Differ reports whether two lists of files differ in any name, shape or byte.

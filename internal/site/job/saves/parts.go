@@ -51,6 +51,10 @@ func Gather(ctx context.Context, merge *api.Binding, load PartLoader, spool *out
 		if s.First != all.Next() {
 			return all, fmt.Errorf("after the steps up to %d comes a part that starts at %d", all.Next(), s.First)
 		}
+		for i := range s.Done { // from now on they count from the start of the job's logs
+			s.Done[i].Printed[0] += stdout.Mark().Written
+			s.Done[i].Printed[1] += stderr.Mark().Written
+		}
 		all.Done, all.Resumed = append(all.Done, s.Done...), all.Resumed || s.Resumed
 		if err := s.AppendLogs(stdout, stderr); err != nil {
 			return all, err

@@ -29,6 +29,7 @@ type Finished struct {
 	// Idle says whether its steps had no entries, so that the program was not run. An earlier release's save does not say.
 	Idle   *bool   `json:"idle,omitempty"`
 	Copied *Copied `json:"copied,omitempty"`
+	Reused *Origin `json:"reused,omitempty"`
 	// With --entries: how many it covered, and how many its input has. An earlier release's save says neither.
 	Entries int64  `json:"entries,omitempty"`
 	Of      *int64 `json:"of,omitempty"`
@@ -37,6 +38,13 @@ type Finished struct {
 	Ran     time.Duration `json:"ran_ns"`
 
 	Outputs []outputs.File `json:"-"` // the parcel has them
+}
+
+// Origin is where a run that was not made again began in a committed job.
+type Origin struct {
+	Task uint64 `json:"task"`
+	Job  uint32 `json:"job"`
+	Step int    `json:"step"`
 }
 
 // Copied says of which trees of its input a run has returned a whole copy, though it was given only a range of that input.

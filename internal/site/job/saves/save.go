@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -108,14 +107,12 @@ func Read(manifest *parcel.Manifest, dir string) (*Save, error) {
 	if err != nil {
 		return nil, err
 	}
-	var all []outputs.File
-	for _, member := range manifest.Files {
-		stamp, err := local.StampOf(filepath.Join(dir, member.Name))
-		if err != nil {
-			return nil, err
-		}
-		f := outputs.File{Name: member.Name, Executable: member.Executable, Stamp: stamp}
-		all = append(all, f)
+	all, err := outputs.Adopt(dir, manifest.Files)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range all {
+		f := member
 		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
 		case "state":
 			f.Name = rest
@@ -137,14 +134,6 @@ func Read(manifest *parcel.Manifest, dir string) (*Save, error) {
 		default:
 			s.Logs = append(s.Logs, outputs.Sources("", []outputs.File{f})...)
 		}
-	}
-	// The files were verified before they were stamped, so they are read once more.
-	again, err := parcel.New(outputs.Sources("", all), manifest.Note)
-	if err != nil {
-		return nil, err
-	}
-	if !slices.EqualFunc(again.Files, manifest.Files, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
-		return nil, local.Stamp{Path: dir}.Damaged()
 	}
 	return s, nil
 }
