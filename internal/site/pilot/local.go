@@ -24,6 +24,8 @@ type Rehearsal struct {
 	// Mounts are shown to the job, as a site's would be.
 	Mounts         []string
 	Stdout, Stderr io.Writer
+	// Probe, if set, has only a part of the job run.
+	Probe *job.Probe
 }
 
 // RunLocal runs a job from its start just as a pilot would, reading through the
@@ -58,7 +60,7 @@ func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
 		return nil, err
 	}
 	defer runner.Close()
-	attempt := runner.NewAttempt(r.Job.GetBinding(), job.Options{Stdout: r.Stdout, Stderr: r.Stderr})
+	attempt := runner.NewAttempt(r.Job.GetBinding(), job.Options{Stdout: r.Stdout, Stderr: r.Stderr, Probe: r.Probe})
 	defer attempt.Close()
 	report, result := attempt.Run(ctx)
 	if result == nil {
