@@ -1362,8 +1362,7 @@ type RehearseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`                              // empty is where it last ran, or else any
-	FailedStep    bool                   `protobuf:"varint,310,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"` // refuse a job that has never failed, and describe its last failure
+	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"` // empty is where it last ran, or else any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1419,19 +1418,11 @@ func (x *RehearseRequest) GetRegion() string {
 	return ""
 }
 
-func (x *RehearseRequest) GetFailedStep() bool {
-	if x != nil {
-		return x.FailedStep
-	}
-	return false
-}
-
 type RehearseResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Binding       *Binding               `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
 	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"` // as Directory.ForRegion trims it
-	Failure       *Attempt               `protobuf:"bytes,310,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1483,13 +1474,6 @@ func (x *RehearseResponse) GetRegion() string {
 func (x *RehearseResponse) GetDirectory() *Directory {
 	if x != nil {
 		return x.Directory
-	}
-	return nil
-}
-
-func (x *RehearseResponse) GetFailure() *Attempt {
-	if x != nil {
-		return x.Failure
 	}
 	return nil
 }
@@ -5440,18 +5424,15 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
-	"_laid_over\"q\n" +
+	"_laid_over\"O\n" +
 	"\x0fRehearseRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\x12 \n" +
-	"\vfailed_step\x18\xb6\x02 \x01(\bR\n" +
-	"failedStep\"\xb5\x01\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\"\x88\x01\n" +
 	"\x10RehearseResponse\x12*\n" +
 	"\abinding\x18\x01 \x01(\v2\x10.tess.v1.BindingR\abinding\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x120\n" +
-	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12+\n" +
-	"\afailure\x18\xb6\x02 \x01(\v2\x10.tess.v1.AttemptR\afailure\":\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xb8\a\n" +
@@ -5986,122 +5967,121 @@ var file_api_tasks_proto_depIdxs = []int32{
 	84,  // 27: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
 	88,  // 28: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
 	89,  // 29: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	26,  // 30: tess.v1.RehearseResponse.failure:type_name -> tess.v1.Attempt
-	90,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	91,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
-	19,  // 33: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	24,  // 34: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	87,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	73,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	74,  // 37: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	87,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
-	26,  // 39: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	75,  // 40: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	32,  // 41: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	76,  // 42: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
-	25,  // 43: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	92,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	93,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	92,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	94,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	95,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	85,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	96,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
-	19,  // 51: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,   // 52: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	4,   // 53: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	87,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	29,  // 55: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	31,  // 56: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	32,  // 57: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	30,  // 58: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	83,  // 59: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 60: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	39,  // 61: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	42,  // 62: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	92,  // 63: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	97,  // 64: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 65: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	97,  // 66: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	77,  // 67: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	78,  // 68: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	97,  // 69: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	79,  // 70: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	97,  // 71: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	97,  // 72: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	44,  // 73: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	44,  // 74: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	80,  // 75: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	97,  // 76: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	98,  // 77: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	89,  // 78: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	81,  // 79: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	92,  // 80: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	92,  // 81: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	65,  // 82: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	5,   // 83: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 84: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 85: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 86: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 87: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 88: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 89: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 90: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 91: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 92: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 93: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	33,  // 94: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	35,  // 95: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	37,  // 96: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	40,  // 97: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	43,  // 98: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	47,  // 99: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45,  // 100: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	50,  // 101: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	48,  // 102: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	52,  // 103: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	54,  // 104: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	56,  // 105: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	46,  // 106: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	58,  // 107: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	60,  // 108: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	67,  // 109: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	64,  // 110: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	62,  // 111: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 112: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 113: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 114: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 115: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 116: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 117: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 118: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 119: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 120: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 121: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 122: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	34,  // 123: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	36,  // 124: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	38,  // 125: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	41,  // 126: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	44,  // 127: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	44,  // 128: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	55,  // 129: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	51,  // 130: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	49,  // 131: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	53,  // 132: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	55,  // 133: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	57,  // 134: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	44,  // 135: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	59,  // 136: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	61,  // 137: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	68,  // 138: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	66,  // 139: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	63,  // 140: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	112, // [112:141] is the sub-list for method output_type
-	83,  // [83:112] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	90,  // 30: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	91,  // 31: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	19,  // 32: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	24,  // 33: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	87,  // 34: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	73,  // 35: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	74,  // 36: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	87,  // 37: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	26,  // 38: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	75,  // 39: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	32,  // 40: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	76,  // 41: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	25,  // 42: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
+	92,  // 43: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	93,  // 44: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	92,  // 45: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	94,  // 46: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	95,  // 47: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	85,  // 48: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	96,  // 49: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	19,  // 50: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,   // 51: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	4,   // 52: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	87,  // 53: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	29,  // 54: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	31,  // 55: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	32,  // 56: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	30,  // 57: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	83,  // 58: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 59: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	39,  // 60: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	42,  // 61: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	92,  // 62: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	97,  // 63: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 64: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	97,  // 65: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	77,  // 66: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	78,  // 67: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	97,  // 68: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	79,  // 69: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	97,  // 70: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	97,  // 71: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	44,  // 72: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	44,  // 73: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	80,  // 74: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	97,  // 75: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	98,  // 76: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	89,  // 77: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	81,  // 78: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	92,  // 79: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	92,  // 80: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	65,  // 81: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	5,   // 82: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 83: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 84: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 85: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 86: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 87: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 88: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 89: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 90: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 91: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 92: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	33,  // 93: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	35,  // 94: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	37,  // 95: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	40,  // 96: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	43,  // 97: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	47,  // 98: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45,  // 99: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	50,  // 100: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	48,  // 101: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	52,  // 102: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	54,  // 103: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	56,  // 104: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	46,  // 105: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	58,  // 106: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	60,  // 107: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	67,  // 108: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	64,  // 109: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	62,  // 110: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 111: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 112: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 113: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 114: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 115: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 116: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 117: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 118: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 119: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 120: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 121: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	34,  // 122: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	36,  // 123: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	38,  // 124: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	41,  // 125: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	44,  // 126: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	44,  // 127: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	55,  // 128: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	51,  // 129: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	49,  // 130: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	53,  // 131: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	55,  // 132: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	57,  // 133: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	44,  // 134: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	59,  // 135: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	61,  // 136: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	68,  // 137: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	66,  // 138: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	63,  // 139: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	111, // [111:140] is the sub-list for method output_type
+	82,  // [82:111] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

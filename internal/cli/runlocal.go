@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -111,12 +110,12 @@ func (o *debugOptions) probe(cmd *cobra.Command, c *client.Client, t target) (*j
 	return probe, nil
 }
 
-// lastFailure returns the newest attempt that its program ended, or nil.
-func lastFailure(attempts []*api.Attempt) *api.Attempt {
-	for _, a := range slices.Backward(attempts) {
-		if retry.CostsTry(a.GetOutcome()) || a.GetUsage().GetFailedEnd() > 0 {
-			return a
+// lastFailure returns the attempt that its program ended last, or nil.
+func lastFailure(attempts []*api.Attempt) (last *api.Attempt) {
+	for _, a := range attempts {
+		if (retry.CostsTry(a.GetOutcome()) || a.GetUsage().GetFailedEnd() > 0) && a.GetEndedMs() >= last.GetEndedMs() {
+			last = a
 		}
 	}
-	return nil
+	return last
 }

@@ -70,6 +70,10 @@ def _report(got: receiving.Received | None, _kind: object, error: BaseException,
     # The pilot gives the last line as the reason for the failure.
     if getattr(error, "__notes__", None) or "\n" in str(error):
         print(f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}", file=sys.stderr)
+    if "TESS_PDB" in os.environ:  # from tess run-local --debugger pdb
+        import pdb
+
+        pdb.post_mortem(theirs)
 
 
 def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidence: Evidence) -> None:
