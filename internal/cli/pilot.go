@@ -158,6 +158,7 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 		cfg.Hide = append(cfg.Hide, path)
 	}
 	cfg.Elsewhere = filepath.SplitList(os.Getenv("TESS_FACTORY_PATHS"))
+	cfg.Crew = os.Getenv("TESS_CREW")
 	if o.cloud != "" || o.cloudAddress != "" {
 		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
 			return cfg, usagef("--cloud: %w", err)

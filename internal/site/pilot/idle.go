@@ -15,8 +15,9 @@ const orphanLeases = 60
 // an error if the grid has been silent for longer than the pilot's work is worth.
 func (l *loop) reviewStay() error {
 	now, lease := time.Now(), l.uplink.lease()
+	l.crew.Holds(len(l.slots) > 0)
 	if len(l.slots) == 0 {
-		if limit := l.cfg.IdleExit; limit > 0 && now.Sub(l.busy) >= limit {
+		if limit := l.cfg.IdleExit; limit > 0 && now.Sub(l.busy) >= limit && l.crew.Quit() {
 			l.leaveIdle("no work")
 		}
 		return nil

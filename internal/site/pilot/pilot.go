@@ -23,6 +23,7 @@ import (
 	"example.org/tess/internal/site/fence"
 	"example.org/tess/internal/site/gpu"
 	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/site/pilot/crew"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 	"example.org/tess/internal/syntax/units"
@@ -69,12 +70,15 @@ type Config struct {
 	Cloud *cloud.Watcher
 	// IdleExit, if set, is how long the pilot stays with nothing to do.
 	IdleExit time.Duration
+	// Crew, if set, is a folder shared with the other pilots of its allocation, with which it stays and leaves.
+	Crew string
 
 	oneJob bool // so Dir holds nothing to keep from it
 }
 
 // Pilot is a checked machine, ready to Run.
 type Pilot struct {
+	crew    *crew.Member
 	cfg     Config
 	log     *slog.Logger
 	folder  *folder
@@ -149,6 +153,8 @@ func (p *Pilot) Run(ctx context.Context) error {
 		drain := p.alarm(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
 		defer drain.Stop()
 	}
+	p.crew = crew.New(p.cfg.Crew, p.cfg.IdleExit)
+	go p.crew.Run(ctx, func() { p.LeaveBy(time.Now().Add(p.cfg.Notice), "its allocation has no work") })
 	if p.cfg.Cloud != nil {
 		go func() {
 			if t, err := p.cfg.Cloud.Wait(ctx); err == nil {
