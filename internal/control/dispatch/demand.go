@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -31,6 +32,7 @@ type berth struct{ host, user string }
 type factory struct {
 	until    float64
 	problem  string
+	machine  schedule.Machine
 	steady   bool            // it offers machines that are never reclaimed
 	patience float64         // how long its pilots may have cores to spare
 	left     []string        // its pilots that have been forgotten since
@@ -69,6 +71,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		}
 		m.Tags, m.User = at.vouch(m.Tags), auth.Caller(ctx).GetOnlyUser()
 		m.OneUser = m.User != ""
+		f.machine = m
 		shared := purse{r.sites, r.dir.Budget(at.name)}
 		if shared.Budget != nil && shared.refusal(req.GetHolding()) != "" {
 			req.Lendable, f.problem = 0, shared.refusal(req.GetHolding())
@@ -141,6 +144,31 @@ func (ss *sites) steadyLenders() (names []string) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// sitesExplained is how many factories get a line each in the reasons for a wait.
+const sitesExplained = 5
+
+// whyNotLent names the factories whose pilots would fit a user's job, if they are failing or have pilots waiting. The former come first.
+func (ss *sites) whyNotLent(user string, needs schedule.Needs) []string {
+	var failing, waiting []string
+	for _, s := range ss.byName {
+		for _, f := range s.factories {
+			tags := s.vouch(f.machine.Tags)
+			lacks := func(tag string) bool { return !api.IsBuildTag(tag) && !slices.Contains(tags, tag) }
+			switch {
+			case !needs.Within(f.machine.Resources) || slices.ContainsFunc(needs.Tags, lacks) || f.machine.OneUser && f.machine.User != user:
+			case f.problem != "":
+				failing = append(failing, fmt.Sprintf("site %s could run it, but its factory has a problem: %s", s.name, f.problem))
+			case f.bid.Coming > 0:
+				waiting = append(waiting, fmt.Sprintf("site %s has been asked for %d pilots that would fit it, which have yet to start", s.name, f.bid.Coming))
+			}
+		}
+	}
+	slices.Sort(failing)
+	slices.Sort(waiting)
+	lines := slices.Concat(failing, waiting)
+	return lines[:min(len(lines), sitesExplained)]
 }
 
 // pilotStates says what has become of a factory's pilots.

@@ -97,6 +97,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if r.health.Troubled() > 0 {
 		say("%d pilots get no work, since their disks hang or they cannot reach the stores; `tess grid` names them", r.health.Troubled())
 	}
+	if w.FitFree == 0 {
+		lines = append(lines, r.sites.whyNotLent(user, n)...)
+	}
 	if w.Pilots == 0 {
 		say("no pilot takes work at the moment; it starts when a site lends a machine")
 		return lines

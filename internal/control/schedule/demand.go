@@ -61,7 +61,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 		if j.Spots[l.shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.shape) {
 			continue
 		}
-		if !s.anyTakes(next, j) {
+		if !startsFor(l.shape, j) || !s.anyTakes(next, j) {
 			continue
 		}
 		if u := j.Task.Owner; s.state.MostRunning(u) < math.MaxInt {
@@ -72,7 +72,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 		}
 		factories := 0
 		for _, sh := range j.Class.Shapes {
-			if j.Spots[sh.Region.Index].Lane != nil {
+			if j.Spots[sh.Region.Index].Lane != nil && startsFor(sh, j) {
 				factories += sh.Factories
 			}
 		}
@@ -83,6 +83,9 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 	}
 	return int(math.Ceil(pilots - 1e-6))
 }
+
+// startsFor reports whether j is reason to start a pilot of a shape that it fits. GPUs are not taken from a site for their cores alone.
+func startsFor(sh *state.Shape, j *state.Job) bool { return sh.Slot.GPUs == 0 || j.Need.GPUs > 0 }
 
 // anyTakes reports whether one of some pilots serves j's owner, and is not avoided by j.
 func (s *Scheduler) anyTakes(pilots []state.Pilot, j *state.Job) bool {

@@ -62,3 +62,16 @@ func TestAPilotIsWantedOnlyIfOneOfTheLikelyOnesWouldTakeTheJob(t *testing.T) {
 		}
 	}
 }
+
+func TestPilotsWithGPUsAreWantedOnlyForJobsThatNeedThem(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		plain, rare := Machine{Resources: Resources{Cores: 4}, Region: "a"}, Machine{Resources: Resources{Cores: 4, GPUs: 2}, Region: "a"}
+		g.SetSupply("plain", plain, 100)
+		g.SetSupply("rare", rare, 100)
+		g.submit(Task{User: "u"}, many(40, Job{})...)
+		g.submit(Task{User: "u"}, many(6, Job{Needs: Needs{Resources: Resources{GPUs: 1}}})...)
+		if without, with := g.Wanted("plain", plain, state.Never), g.Wanted("rare", rare, state.Never); without != 10 || with != 3 {
+			t.Errorf("wanted %d pilots without GPUs, and %d with", without, with)
+		}
+	})
+}
