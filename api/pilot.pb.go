@@ -474,6 +474,7 @@ type SyncRequest struct {
 	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
 	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
 	Trouble        Trouble                `protobuf:"varint,40,opt,name=trouble,proto3,enum=tess.v1.Trouble" json:"trouble,omitempty"`          // while it lasts, the pilot should get no work
+	FindsSlow      []string               `protobuf:"bytes,41,rep,name=finds_slow,json=findsSlow,proto3" json:"finds_slow,omitempty"`           // as in NodeStatus
 	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
 	Local          *Local                 `protobuf:"bytes,47,opt,name=local,proto3" json:"local,omitempty"`                                    // goes no further than the relay
 	unknownFields  protoimpl.UnknownFields
@@ -599,6 +600,13 @@ func (x *SyncRequest) GetTrouble() Trouble {
 		return x.Trouble
 	}
 	return Trouble_TROUBLE_UNSPECIFIED
+}
+
+func (x *SyncRequest) GetFindsSlow() []string {
+	if x != nil {
+		return x.FindsSlow
+	}
+	return nil
 }
 
 func (x *SyncRequest) GetLessons() []*Lesson {
@@ -3331,7 +3339,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\xa9\x04\n" +
+	"unisolated\"\xc8\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -3346,7 +3354,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
 	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
-	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atrouble\x12)\n" +
+	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atrouble\x12\x1d\n" +
+	"\n" +
+	"finds_slow\x18) \x03(\tR\tfindsSlow\x12)\n" +
 	"\alessons\x18P \x03(\v2\x0f.tess.v1.LessonR\alessons\x12$\n" +
 	"\x05local\x18/ \x01(\v2\x0e.tess.v1.LocalR\x05localB\x0e\n" +
 	"\f_time_left_s\"\x8e\x01\n" +
