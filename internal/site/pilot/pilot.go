@@ -201,7 +201,7 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 
 func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
 	return job.NewRunner(job.Config{
-		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
+		Dir: filepath.Join(p.folder.work(), "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart, FetchEarlier: p.fetchEarlier,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
 		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs, GPUs: p.gpus,
