@@ -119,20 +119,13 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 
 // pickedNames lists the files that Extract would fetch.
 func (c *Client) pickedNames(ctx context.Context, job Job, attempt *api.Attempt, patterns []string) (names []string, _ error) {
-	stores, capability, err := c.access(job, attempt)
-	if err != nil {
-		return nil, err
-	}
-	manifest, err := stores.Manifest(ctx, capability, attempt.GetStored())
-	if err != nil {
-		return nil, storeError(err)
-	}
-	for _, f := range manifest.Shown() {
+	files, err := c.StoredFiles(ctx, job, attempt)
+	for _, f := range files {
 		if picked(patterns, f.Name) {
 			names = append(names, f.Name)
 		}
 	}
-	return names, nil
+	return names, err
 }
 
 func picked(patterns []string, name string) bool {

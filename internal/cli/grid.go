@@ -91,6 +91,15 @@ func printGrid(out *table, grid *api.GridState) error {
 		}
 		out.row(node.GetName(), node.GetRole().Word(), node.GetRegion(), node.GetAddress(), state, used, n.GetStatus().GetVersion())
 	}
+	for i, s := range slices.DeleteFunc(slices.Clone(grid.GetSites()), func(s *api.SiteState) bool { return len(s.GetLost()) == 0 }) {
+		if i == 0 {
+			out.row()
+			out.row("LOST PILOT", "HOST", "SITE", "LAST HEARD", "JOBS")
+		}
+		for _, p := range s.GetLost() {
+			out.row(p.GetName(), p.GetHost(), s.GetName(), humanTime(p.GetHeardMs()), p.GetAttempts())
+		}
+	}
 	for i, problem := range grid.GetProblems() {
 		if i == 0 {
 			out.row()

@@ -21,7 +21,8 @@ func newWebCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "web",
 		Short: "Open the grid's web page",
-		Long: `Open the grid's web page in a browser, logged in as you: your tasks, their failures and logs, the regions and the datasets.
+		Long: `Open the grid's web page in a browser, logged in as you: your tasks, their failures, logs and outputs, the regions and the datasets.
+It can also cancel and retry.
 
 The browser reaches it through this command, at a secret loopback address that is printed, until Ctrl-C.
 From a remote login, choose a --port and forward it: ssh -L PORT:127.0.0.1:PORT.`,

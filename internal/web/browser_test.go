@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"example.org/tess/api"
@@ -19,6 +20,8 @@ import (
 	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/web"
 )
+
+const onlyLoopback = "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
 
 // browser is a phone-sized tab on a server.
 type browser struct {
@@ -35,6 +38,7 @@ func newBrowser(t *testing.T, h http.Handler, path string) browser {
 	server := httptest.NewServer(h)
 	t.Cleanup(server.Close)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.WSURLReadTimeout(2*time.Minute),
+		chromedp.Flag("disable-background-networking", true), chromedp.Flag("no-proxy-server", true), chromedp.Flag("host-resolver-rules", onlyLoopback),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, cancel := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(cancel)
@@ -79,6 +83,19 @@ func (b browser) search(words string) {
 	}
 }
 
+// mouse moves, presses or releases at a share of the way across an element.
+func (b browser) mouse(event input.DispatchMouseEventType, selector string, across float64) {
+	var x, y float64
+	_, _ = fmt.Sscan(b.eval(fmt.Sprintf(`((r) => r.x + %g * r.width + " " + (r.y + r.height / 2))(document.querySelector(%q).getBoundingClientRect())`, across, selector)), &x, &y)
+	if event == chromedp.MouseMoved {
+		b.do(chromedp.MouseEvent(event, x, y))
+	} else {
+		b.do(chromedp.MouseEvent(event, x, y, chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	}
+}
+
+func (b browser) click(selector string) { b.do(chromedp.Click(chromedp.CSS(selector))) }
+
 func TestInABrowser(t *testing.T) {
 	t.Parallel()
 	shape := gridtest.Small()
@@ -108,6 +125,16 @@ func TestInABrowser(t *testing.T) {
 	b.open("task?id=" + swept)
 	b.search("b.root cut=tight")
 	b.shows("#jobs tr:nth-child(2):last-child", "muons/b.root", "cut=tight")
+
+	for _, view := range []string{"", "task?id=" + swept} {
+		b.open(view)
+		b.search(many + ".4321")
+		b.shows("#found", "Job "+many+".4321", "queued")
+	}
+	g.Run("dataset", "add", "mc23.601203.PhPy8_ttbar", "muons")
+	b.open("datasets")
+	b.search("TTbar 601203")
+	b.shows("tr:nth-child(2):last-child", "mc23.601203")
 
 	t.Log("a queued job says why, and a held one's page goes on updating")
 	b.open("job?task=" + many + "&job=7")
@@ -184,6 +211,11 @@ func TestAFullDayOfCharts(t *testing.T) {
 	b.do(chromedp.EmulateViewport(1280, 800))
 	b.open("grid?span=24h")
 	b.shows(".region", "Hit rate 75% over 24h", "1,000", "1 GB/s")
+	if ticks := b.eval(`[...document.querySelector(".axis").children].map((t) => Math.round((Date.now() - Date.parse(t.dateTime)) / 36e5) + " " + /^\d\d:\d\d$/.test(t.innerText))`); ticks != "24 true,12 true,0 true" {
+		t.Errorf("the times under a chart are %s", ticks)
+	}
+	b.mouse(chromedp.MouseMoved, "svg:has(.link)", 0.1)
+	b.shows("#tip:not([hidden])", ": 500 MB/s")
 	filled := func(class string, x, y int) bool {
 		return b.eval(fmt.Sprintf(`document.querySelector("path.%s").isPointInFill(new DOMPoint(%d, %d))`, class, x, y)) == "true"
 	}
@@ -194,6 +226,7 @@ func TestAFullDayOfCharts(t *testing.T) {
 	}{
 		{"hit", 2, 30, true}, {"hit", 2, 20, false}, {"hit", 85, 30, true}, {"hit", 100, 99, false},
 		{"link", 118, 55, true}, {"link", 118, 45, false}, {"link", 57, 99, false},
+		{"gap", 57, 50, true}, {"gap", 118, 50, false},
 		{"computing", 2, 35, true}, {"computing", 110, 80, false},
 	} {
 		if filled(at.class, at.x, at.y) != at.want {

@@ -15,22 +15,27 @@ import (
 
 func templateFuncs() template.FuncMap {
 	return template.FuncMap{
-		"n":         func(n uint32) string { return grouped(int64(n)) },
-		"n64":       func(n uint64) string { return grouped(int64(n)) },
-		"grouped":   grouped,
-		"bytes":     func(n int64) string { return units.Size(n).Human() },
-		"rate":      func(n float64) string { return units.Size(n).Human() + "/s" },
-		"seconds":   func(s float64) string { return units.Duration(api.Duration(s)).Human() },
-		"ago":       func(ms int64) string { return humanize.Time(time.UnixMilli(ms)) },
-		"share":     share,
-		"heat":      func(part, whole int64) int64 { return min(5, (5*part+whole-1)/max(whole, 1)) },
-		"command":   client.CommandLine,
-		"versioned": client.Versioned,
-		"outcome":   client.OutcomeWord,
-		"inc":       func(i int) int { return i + 1 },
-		"counts":    counts,
-		"finish":    finish,
-		"prose":     prose,
+		"n":          func(n uint32) string { return grouped(int64(n)) },
+		"n64":        func(n uint64) string { return grouped(int64(n)) },
+		"grouped":    grouped,
+		"bytes":      func(n int64) string { return units.Size(n).Human() },
+		"rate":       func(n float64) string { return units.Size(n).Human() + "/s" },
+		"seconds":    func(s float64) string { return units.Duration(api.Duration(s)).Human() },
+		"ago":        func(ms int64) string { return humanize.Time(time.UnixMilli(ms)) },
+		"share":      share,
+		"heat":       func(part, whole int64) int64 { return min(5, (5*part+whole-1)/max(whole, 1)) },
+		"command":    client.CommandLine,
+		"versioned":  client.Versioned,
+		"outcome":    client.OutcomeWord,
+		"inc":        func(i int) int { return i + 1 },
+		"counts":     counts,
+		"finish":     finish,
+		"progress":   client.Progress,
+		"percent":    client.Percent,
+		"actions":    func(s *api.TaskStatus) []action { return actions(s, nil) },
+		"jobActions": jobActions,
+		"stepsDone":  stepsDone,
+		"prose":      prose,
 	}
 }
 
@@ -69,6 +74,13 @@ func counts(s *api.TaskStatus) []count {
 	return all
 }
 
+// stepsDone is the stretch of the bar for the finished steps of jobs that have yet to commit.
+func stepsDone(s *api.TaskStatus) count {
+	each := 100 / float64(max(s.GetTotal(), 1))
+	x, width := each*float64(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), 100*s.GetProgress()-each*float64(s.GetCommitted())
+	return count{X: fmt.Sprintf("%.2f", x), Width: fmt.Sprintf("%.2f", max(width, 0))}
+}
+
 func finish(s *api.TaskStatus) string {
 	if s.GetEndedMs() != 0 {
 		return "took " + units.Duration(time.Duration(s.GetEndedMs()-s.GetSubmittedMs())*time.Millisecond).Human()
@@ -76,8 +88,8 @@ func finish(s *api.TaskStatus) string {
 	if s.GetState() == client.Held {
 		return "not until released"
 	}
-	if left, known := timeLeft(s); known {
-		return "in about " + units.Duration(max(left, time.Second).Round(time.Second)).Human()
+	if left := client.TimeLeft(s); left != "" {
+		return "in about " + left
 	}
 	return "not known yet"
 }

@@ -2,6 +2,8 @@ package web
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,11 +27,11 @@ func spans() [3]span {
 
 // bucket sums a region's samples over one 120th of a span.
 type bucket struct {
-	number                    int64 // since 1970, which tells a current bucket from one that the ring has lapped
-	samples                   float64
-	computing, stalled, cores float64
-	link, capacity            float64
-	originBytes, servedBytes  float64
+	Number                    int64 // since 1970, which tells a current bucket from one that the ring has lapped
+	Samples                   float64
+	Computing, Stalled, Cores float64
+	Link, Capacity            float64
+	OriginBytes, ServedBytes  float64
 }
 
 // history keeps a day of every region in fixed space. Each matchmaker keeps its own, so a failover loses none.
@@ -40,39 +42,49 @@ type history struct {
 
 type regionHistory struct {
 	last  map[string]*api.Traffic // by cache, kept while a new leader has yet to hear from it
-	rings [3][buckets]bucket      // by span
+	Rings [3][buckets]bucket      // by span
 }
 
 func (s span) bucketAt(t time.Time) int64 { return t.UnixNano() / int64(s.length/buckets) }
 
+// region needs h.mu.
+func (h *history) region(name string) *regionHistory {
+	if h.regions == nil {
+		h.regions = map[string]*regionHistory{}
+	}
+	if h.regions[name] == nil {
+		h.regions[name] = &regionHistory{last: map[string]*api.Traffic{}}
+	}
+	return h.regions[name]
+}
+
 func (h *history) record(now time.Time, regions []*api.RegionState) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	current := map[string]*regionHistory{}
 	for _, r := range regions {
-		past := h.regions[r.GetName()]
-		if past == nil {
-			past = &regionHistory{last: map[string]*api.Traffic{}}
-		}
+		past := h.region(r.GetName())
 		origin, served := past.traffic(r.GetCaches())
 		for i, s := range spans() {
 			number := s.bucketAt(now)
-			b := &past.rings[i][number%buckets]
-			if b.number != number {
-				*b = bucket{number: number}
+			b := &past.Rings[i][number%buckets]
+			if b.Number != number {
+				*b = bucket{Number: number}
 			}
-			b.samples++
-			b.computing += float64(r.GetCoresComputing())
-			b.stalled += float64(r.GetCoresStalled())
-			b.cores += float64(r.GetCores())
-			b.link += r.GetLinkBytesPerS()
-			b.capacity += r.GetLinkCapacityBytesPerS()
-			b.originBytes += float64(origin)
-			b.servedBytes += float64(served)
+			b.Samples++
+			b.Computing += float64(r.GetCoresComputing())
+			b.Stalled += float64(r.GetCoresStalled())
+			b.Cores += float64(r.GetCores())
+			b.Link += r.GetLinkBytesPerS()
+			b.Capacity += r.GetLinkCapacityBytesPerS()
+			b.OriginBytes += float64(origin)
+			b.ServedBytes += float64(served)
 		}
-		current[r.GetName()] = past
 	}
-	h.regions = current
+	// A new leader may list no regions at first, so one goes only once it has had no sample for a day.
+	const day = 2 // among the spans
+	maps.DeleteFunc(h.regions, func(_ string, past *regionHistory) bool {
+		return !slices.ContainsFunc(past.Rings[day][:], func(b bucket) bool { return b.Number > spans()[day].bucketAt(now)-buckets })
+	})
 }
 
 // traffic is what the caches have counted since each was last seen.
@@ -93,8 +105,8 @@ func (h *history) series(region string, span int, now time.Time) (series [bucket
 	defer h.mu.Unlock()
 	past, first := h.regions[region], spans()[span].bucketAt(now)-buckets+1
 	for i := range int64(buckets) {
-		if past != nil && past.rings[span][(first+i)%buckets].number == first+i {
-			series[i] = past.rings[span][(first+i)%buckets]
+		if past != nil && past.Rings[span][(first+i)%buckets].Number == first+i {
+			series[i] = past.Rings[span][(first+i)%buckets]
 		}
 	}
 	return series

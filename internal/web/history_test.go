@@ -19,20 +19,12 @@ func TestHistory(t *testing.T) {
 		}
 		h.record(now, []*api.RegionState{region})
 	}
-	if view := newRegionView(region, h.series("r", 0, now)); view.HitRate != "80%" || view.Idle != 3 || view.Slots.Top != "8" {
+	if view := newRegionView(region, h.series("r", 0, now), axis{}); view.HitRate != "80%" || view.Idle != 3 || view.Slots.Top != "8" {
 		t.Errorf("hit rate %s, %d idle of %s", view.HitRate, view.Idle, view.Slots.Top)
 	}
+	h.record(now, nil) // as a new leader may answer
 	later := now.Add(time.Hour)
-	if lapped, kept := newRegionView(region, h.series("r", 0, later)), newRegionView(region, h.series("r", 1, later)); lapped.HitRate != "–" || kept.HitRate != "80%" {
+	if lapped, kept := newRegionView(region, h.series("r", 0, later), axis{}), newRegionView(region, h.series("r", 1, later), axis{}); lapped.HitRate != "–" || kept.HitRate != "80%" {
 		t.Errorf("an hour later, %s over 10 minutes and %s over 2 hours", lapped.HitRate, kept.HitRate)
-	}
-}
-
-func TestExpectedFinish(t *testing.T) {
-	if got := finish(&api.TaskStatus{Committed: 10, CommittedWallS: 6000, Running: 5, RunningS: 300, Queued: 20}); got != "in about 45m" {
-		t.Errorf("got %s", got)
-	}
-	if got := finish(&api.TaskStatus{Committed: 1, CommittedWallS: 1, Running: 2, RunningS: 120}); got != "not known yet" {
-		t.Errorf("with one short job done and two long ones running, got %s", got)
 	}
 }

@@ -16,12 +16,12 @@ import (
 	"example.org/tess/client"
 )
 
-// Proxy returns a handler, for a loopback port, that lets a browser read the page as c's user, and
+// Proxy returns a handler, for a loopback port, that lets a browser use the page as c's user, and
 // the secret path under which it does.
 //
 // A browser trusts neither the grid's authority nor its names, and should never hold the user's
 // token. The secret keeps out the machine's other users and other web sites. It is in the path
-// because a cookie would go to every port of the machine.
+// because a cookie would go to every port of the machine. Even a site that has learnt it cannot have the browser post a change.
 func Proxy(c *client.Client) (handler http.Handler, path string) {
 	web, base, _ := c.Connect()
 	matchmaker, _ := url.Parse(base)
@@ -59,15 +59,22 @@ func Proxy(c *client.Client) (handler http.Handler, path string) {
 			render(w, templates, "error", page{}, err)
 		},
 	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return http.NewCrossOriginProtection().Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		given, view, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-		if subtle.ConstantTimeCompare([]byte(given), []byte(secret)) != 1 || r.Method != http.MethodGet ||
+		local := localRoutes()[r.Method+" "+view]
+		if subtle.ConstantTimeCompare([]byte(given), []byte(secret)) != 1 || r.Method != http.MethodGet && local == nil ||
 			strings.Contains(view, "/") || strings.HasPrefix(view, ".") {
 			http.Error(w, "Open the address that tess web printed.", http.StatusNotFound)
+			return
+		}
+		if local != nil {
+			if err := local(w, r, visit{Client: c, query: r.URL.Query()}); err != nil {
+				render(w, templates, "error", page{once: true}, err)
+			}
 			return
 		}
 		r = r.Clone(r.Context())
 		r.URL.Path, r.URL.RawPath = Path+view, ""
 		proxy.ServeHTTP(w, r)
-	}), "/" + secret + "/"
+	})), "/" + secret + "/"
 }

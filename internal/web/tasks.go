@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ func (v visit) number(name string, bits int) (uint64, error) {
 	}
 	n, err := strconv.ParseUint(v.query.Get(name), 10, bits)
 	if err != nil {
-		return 0, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("%q is not a number", v.query.Get(name)))
+		return 0, badRequest("%q is not a number", v.query.Get(name))
 	}
 	return n, nil
 }
@@ -46,17 +47,29 @@ func tasksView(ctx context.Context, v visit) (page, error) {
 		*api.ListTasksResponse
 		All, Admin bool
 		Search     string
-	}{list, all, v.who.GetRole() == api.Role_ROLE_ADMIN, v.query.Get("q")}}, err
+		Found      *jobLink
+	}{list, all, v.who.GetRole() == api.Role_ROLE_ADMIN, v.query.Get("q"), v.findJob(ctx)}}, err
 }
 
-// timeLeft supposes that the task keeps its slots and that its jobs take as long as those that committed. It reports
-// false while there is nothing to go by, which includes running jobs that have already outlasted those.
-func timeLeft(s *api.TaskStatus) (time.Duration, bool) {
-	perJob := s.GetCommittedWallS() / float64(max(s.GetCommitted(), 1))
-	if s.GetCommitted() == 0 || s.GetRunning() == 0 || s.GetRunningS() > 1.5*perJob {
-		return 0, false
+// A jobLink is a job that a search names in full.
+type jobLink struct {
+	Task uint64
+	*api.Job
+}
+
+// findJob returns the job that a search such as 9.4321 names, or nil.
+func (v visit) findJob(ctx context.Context) *jobLink {
+	first, second, _ := strings.Cut(strings.ReplaceAll(strings.TrimSpace(v.query.Get("q")), ",", ""), ".")
+	task, taskErr := strconv.ParseUint(first, 10, 64)
+	number, jobErr := strconv.ParseUint(second, 10, 32)
+	if taskErr != nil || jobErr != nil {
+		return nil
 	}
-	return api.Duration(perJob*float64(s.GetQueued())/float64(s.GetRunning()) + max(perJob-s.GetRunningS(), perJob/10)), true
+	job, err := v.Job(ctx, task, uint32(number))
+	if err != nil { // the search says what else has those digits
+		return nil
+	}
+	return &jobLink{task, job.Job}
 }
 
 func taskView(ctx context.Context, v visit) (page, error) {
@@ -70,6 +83,7 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		Why           *api.WhyResponse
 		Jobs          *api.JobsResponse
 		Named         *api.Job // by the search
+		Found         *jobLink // of another task
 		State, Search string
 	}
 	view.Search = strings.TrimSpace(v.query.Get("q"))
@@ -94,6 +108,8 @@ func taskView(ctx context.Context, v visit) (page, error) {
 			view.Named = job.Job
 			return nil
 		})
+	} else if from == 0 {
+		view.Found = v.findJob(ctx)
 	}
 	p := page{Title: fmt.Sprint("Task ", id), Tab: "tasks", Refresh: 30, View: &view} // a done one can still be removed
 	if status.GetState() != client.Done {
@@ -119,20 +135,16 @@ type logView struct {
 }
 
 func jobView(ctx context.Context, v visit) (page, error) {
-	task, taskErr := v.number("task", 64)
-	number, jobErr := v.number("job", 32)
 	asked, attemptErr := v.number("attempt", 31)
-	if err := errors.Join(taskErr, jobErr, attemptErr); err != nil {
-		return page{}, err
-	}
-	job, err := v.Job(ctx, task, uint32(number))
-	if err != nil {
+	task, job, err := v.namedJob(ctx)
+	if err = cmp.Or(attemptErr, err); err != nil {
 		return page{}, err
 	}
 	view := struct {
 		Task   uint64
 		Job    client.Job
 		Shown  *api.Attempt
+		Number int // of that, from 1
 		Logs   []logView
 		NoLogs string
 		Why    *api.WhyResponse
@@ -140,13 +152,13 @@ func jobView(ctx context.Context, v visit) (page, error) {
 	}{Task: task, Job: job}
 	if view.Shown, err = job.Logged(int(asked)); err == nil {
 		latest, _ := job.Logged(0)
-		view.Older = view.Shown != latest
+		view.Older, view.Number = view.Shown != latest, slices.Index(job.GetAttempts(), view.Shown)+1
 		view.Logs, err = readLogs(ctx, v, job, view.Shown)
 	}
 	if err != nil {
 		view.NoLogs = err.Error()
 	}
-	p := page{Title: fmt.Sprintf("Job %d.%d", task, number), Tab: "tasks", Refresh: 30, View: &view}
+	p := page{Title: fmt.Sprintf("Job %d.%d", task, job.GetJob()), Tab: "tasks", Refresh: 30, View: &view}
 	// A release or a retry can bring back a job that has not committed, and the stores can come back.
 	if job.GetState() != client.Committed || errors.Is(err, errNoStore) {
 		p.Refresh = 3
@@ -191,6 +203,16 @@ func readLogs(ctx context.Context, v visit, job client.Job, attempt *api.Attempt
 	return []logView{end("stderr", logs.Stderr), end("stdout", logs.Stdout)}, nil
 }
 
+// findsDataset reports whether every word is in a dataset's name, owner or metadata.
+func findsDataset(words string, d *api.Dataset) bool {
+	texts := []string{client.Versioned(d), d.GetOwner(), d.GetGroup()}
+	for name, value := range d.GetMeta() {
+		texts = append(texts, name+"="+value)
+	}
+	all := strings.ToLower(strings.Join(texts, " "))
+	return !slices.ContainsFunc(strings.Fields(strings.ToLower(words)), func(word string) bool { return !strings.Contains(all, word) })
+}
+
 func datasetsView(ctx context.Context, v visit) (page, error) {
 	from, err := v.number("from", 31)
 	if err != nil {
@@ -212,7 +234,7 @@ func datasetsView(ctx context.Context, v visit) (page, error) {
 	}{Regions: grid.GetRegions(), Search: strings.TrimSpace(v.query.Get("q"))}
 	matched := 0
 	for _, d := range list.GetDatasets() {
-		if !strings.Contains(strings.ToLower(client.Versioned(d)), strings.ToLower(view.Search)) {
+		if !findsDataset(view.Search, d) {
 			continue
 		}
 		matched++

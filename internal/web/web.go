@@ -13,6 +13,7 @@ import (
 	"html/template"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,8 +48,12 @@ func Mount(n *node.Node) func(context.Context) error {
 		templates: parseTemplates(),
 	}
 	n.Handle(Path, s.handler(), auth.Control, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
+	n.Handle("GET "+historyPath, s.history, auth.Control, api.Role_ROLE_MATCHMAKER)
 	return func(ctx context.Context) error {
 		defer s.grid.Close()
+		var inheriting sync.WaitGroup
+		defer inheriting.Wait()
+		inheriting.Go(func() { s.history.inherit(ctx, n) })
 		for {
 			select {
 			case <-ctx.Done():
@@ -75,6 +80,7 @@ type page struct {
 	Title, Tab, User string
 	Refresh          int // seconds; 0 is never
 	View             any
+	once             bool // its request is not to be repeated
 }
 
 func (s *server) handler() http.Handler {
@@ -84,7 +90,7 @@ func (s *server) handler() http.Handler {
 		load     func(context.Context, visit) (page, error)
 	}{
 		"{$}": {"tasks", tasksView}, "task": {"task", taskView}, "job": {"job", jobView},
-		"grid": {"grid", s.gridView}, "datasets": {"datasets", datasetsView},
+		"outputs": {"outputs", outputsView}, "grid": {"grid", s.gridView}, "datasets": {"datasets", datasetsView},
 	} {
 		mux.HandleFunc("GET "+Path+route, func(w http.ResponseWriter, r *http.Request) {
 			v := visit{s.grid.As(auth.Bearer(r)), r.URL.Query(), auth.Caller(r.Context())}
@@ -105,6 +111,9 @@ func render(w http.ResponseWriter, templates *template.Template, name string, p 
 	status := http.StatusOK
 	if failure != nil {
 		name, status, p.Title, p.View = "error", http.StatusServiceUnavailable, "Cannot show this", failure.Error()
+		if p.once {
+			p.Title = "That did not work"
+		}
 		if rpc, ok := errors.AsType[*connect.Error](failure); ok {
 			p.View = rpc.Message()
 		}
@@ -114,7 +123,9 @@ func render(w http.ResponseWriter, templates *template.Template, name string, p 
 		case connect.CodePermissionDenied, connect.CodeUnauthenticated:
 			status = http.StatusForbidden
 		default:
-			p.Refresh = 5
+			if !p.once {
+				p.Refresh = 5
+			}
 		}
 	}
 	var html bytes.Buffer

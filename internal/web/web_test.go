@@ -1,16 +1,11 @@
 package web_test
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"strings"
-	"sync"
 	"testing"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
@@ -72,31 +67,4 @@ func TestPage(t *testing.T) {
 			t.Errorf("%s: status %d\n%s", url, status, body)
 		}
 	}
-
-	t.Run("a browser keeps it up to date", func(t *testing.T) {
-		chromium, err := exec.LookPath("chromium")
-		if err != nil {
-			t.Skip("needs chromium on PATH")
-		}
-		// The task appears only after the browser has its first copy of the page.
-		var first sync.Once
-		changing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			proxy.ServeHTTP(w, r)
-			first.Do(func() { _, _, _ = ada.Try("submit", "--name", "came later", "--", "true") })
-		}))
-		defer changing.Close()
-		args := []string{
-			"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
-			"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=10000", "--dump-dom",
-		}
-		if os.Geteuid() == 0 {
-			args = append(args, "--no-sandbox")
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-		defer cancel()
-		dom, err := exec.CommandContext(ctx, chromium, append(args, changing.URL+secret)...).Output()
-		if err != nil || !strings.Contains(string(dom), "came later") || strings.Contains(string(dom), "<img") {
-			t.Errorf("%v\n%s", err, dom)
-		}
-	})
 }

@@ -66,6 +66,7 @@ func (r *reconciler) live() *api.GridState {
 	for _, site := range state.Sites {
 		at := r.sites.get(site.GetName())
 		t := at.tally
+		site.Lost = at.absent.lost(r.generation)
 		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
 		site.Pilots, site.Cores, site.CoresBusy, site.BusyPilots = t.pilots, t.cores, t.computing+t.stalled, maps.Clone(at.busy)
 		if region := regions[site.GetRegion()]; region != nil {
@@ -119,6 +120,8 @@ func (r *reconciler) recount(p *pilot) {
 	if now.pilots != was.pilots {
 		if was.pilots == 0 {
 			p.version = fmt.Sprintf("%.40s", cmp.Or(p.request.GetMachine().GetVersion(), "unknown"))
+		} else {
+			p.site.absent.add(p)
 		}
 		p.site.versions[p.version] += now.pilots - was.pilots
 		if p.site.versions[p.version] == 0 {

@@ -27,6 +27,7 @@ type site struct {
 	pilots    map[string]*pilot // the newest incarnation of each name
 	versions  map[string]uint32 // of the pilots in its tally
 	busy      map[string]uint32 // those of them that have an attempt, by their region
+	absent    absentees
 	draining  bool
 	tags      map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
