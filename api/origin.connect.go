@@ -40,6 +40,10 @@ const (
 	ArchiveListProcedure = "/tess.v1.Archive/List"
 	// ArchiveHashProcedure is the fully-qualified name of the Archive's Hash RPC.
 	ArchiveHashProcedure = "/tess.v1.Archive/Hash"
+	// ArchiveHashAheadProcedure is the fully-qualified name of the Archive's HashAhead RPC.
+	ArchiveHashAheadProcedure = "/tess.v1.Archive/HashAhead"
+	// ArchiveRucioProcedure is the fully-qualified name of the Archive's Rucio RPC.
+	ArchiveRucioProcedure = "/tess.v1.Archive/Rucio"
 	// ReplicasCompareProcedure is the fully-qualified name of the Replicas's Compare RPC.
 	ReplicasCompareProcedure = "/tess.v1.Replicas/Compare"
 	// ReplicasVouchProcedure is the fully-qualified name of the Replicas's Vouch RPC.
@@ -53,6 +57,11 @@ type ArchiveClient interface {
 	List(context.Context, *ListRequest) (*connect.ServerStreamForClient[ListResponse], error)
 	// Hash reads a file as it is now. It answers within a second, so repeat the request while it is pending.
 	Hash(context.Context, *HashRequest) (*HashResponse, error)
+	// HashAhead does a file's first read though no job needs it yet. It too answers within a second.
+	HashAhead(context.Context, *HashAheadRequest) (*HashAheadResponse, error)
+	// Rucio gives every file that Rucio has in some datasets or containers, and sends a page each second meanwhile.
+	// It fails with unimplemented at an origin that has not been told of Rucio.
+	Rucio(context.Context, *RucioRequest) (*connect.ServerStreamForClient[RucioResponse], error)
 }
 
 // NewArchiveClient constructs a client for the tess.v1.Archive service. By default, it uses the
@@ -78,13 +87,27 @@ func NewArchiveClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(archiveMethods.ByName("Hash")),
 			connect.WithClientOptions(opts...),
 		),
+		hashAhead: connect.NewClient[HashAheadRequest, HashAheadResponse](
+			httpClient,
+			baseURL+ArchiveHashAheadProcedure,
+			connect.WithSchema(archiveMethods.ByName("HashAhead")),
+			connect.WithClientOptions(opts...),
+		),
+		rucio: connect.NewClient[RucioRequest, RucioResponse](
+			httpClient,
+			baseURL+ArchiveRucioProcedure,
+			connect.WithSchema(archiveMethods.ByName("Rucio")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // archiveClient implements ArchiveClient.
 type archiveClient struct {
-	list *connect.Client[ListRequest, ListResponse]
-	hash *connect.Client[HashRequest, HashResponse]
+	list      *connect.Client[ListRequest, ListResponse]
+	hash      *connect.Client[HashRequest, HashResponse]
+	hashAhead *connect.Client[HashAheadRequest, HashAheadResponse]
+	rucio     *connect.Client[RucioRequest, RucioResponse]
 }
 
 // List calls tess.v1.Archive.List.
@@ -101,6 +124,20 @@ func (c *archiveClient) Hash(ctx context.Context, req *HashRequest) (*HashRespon
 	return nil, err
 }
 
+// HashAhead calls tess.v1.Archive.HashAhead.
+func (c *archiveClient) HashAhead(ctx context.Context, req *HashAheadRequest) (*HashAheadResponse, error) {
+	response, err := c.hashAhead.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Rucio calls tess.v1.Archive.Rucio.
+func (c *archiveClient) Rucio(ctx context.Context, req *RucioRequest) (*connect.ServerStreamForClient[RucioResponse], error) {
+	return c.rucio.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // ArchiveHandler is an implementation of the tess.v1.Archive service.
 type ArchiveHandler interface {
 	// List gives the path and size of every file at or under the paths. It fails with invalid_argument for a
@@ -108,6 +145,11 @@ type ArchiveHandler interface {
 	List(context.Context, *ListRequest, *connect.ServerStream[ListResponse]) error
 	// Hash reads a file as it is now. It answers within a second, so repeat the request while it is pending.
 	Hash(context.Context, *HashRequest) (*HashResponse, error)
+	// HashAhead does a file's first read though no job needs it yet. It too answers within a second.
+	HashAhead(context.Context, *HashAheadRequest) (*HashAheadResponse, error)
+	// Rucio gives every file that Rucio has in some datasets or containers, and sends a page each second meanwhile.
+	// It fails with unimplemented at an origin that has not been told of Rucio.
+	Rucio(context.Context, *RucioRequest, *connect.ServerStream[RucioResponse]) error
 }
 
 // NewArchiveHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -129,12 +171,28 @@ func NewArchiveHandler(svc ArchiveHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(archiveMethods.ByName("Hash")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveHashAheadHandler := connect.NewUnaryHandlerSimple(
+		ArchiveHashAheadProcedure,
+		svc.HashAhead,
+		connect.WithSchema(archiveMethods.ByName("HashAhead")),
+		connect.WithHandlerOptions(opts...),
+	)
+	archiveRucioHandler := connect.NewServerStreamHandlerSimple(
+		ArchiveRucioProcedure,
+		svc.Rucio,
+		connect.WithSchema(archiveMethods.ByName("Rucio")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Archive/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ArchiveListProcedure:
 			archiveListHandler.ServeHTTP(w, r)
 		case ArchiveHashProcedure:
 			archiveHashHandler.ServeHTTP(w, r)
+		case ArchiveHashAheadProcedure:
+			archiveHashAheadHandler.ServeHTTP(w, r)
+		case ArchiveRucioProcedure:
+			archiveRucioHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -150,6 +208,14 @@ func (UnimplementedArchiveHandler) List(context.Context, *ListRequest, *connect.
 
 func (UnimplementedArchiveHandler) Hash(context.Context, *HashRequest) (*HashResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Archive.Hash is not implemented"))
+}
+
+func (UnimplementedArchiveHandler) HashAhead(context.Context, *HashAheadRequest) (*HashAheadResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Archive.HashAhead is not implemented"))
+}
+
+func (UnimplementedArchiveHandler) Rucio(context.Context, *RucioRequest, *connect.ServerStream[RucioResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Archive.Rucio is not implemented"))
 }
 
 // ReplicasClient is a client for the tess.v1.Replicas service.

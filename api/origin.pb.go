@@ -23,6 +23,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type HashAheadResponse_Outcome int32
+
+const (
+	HashAheadResponse_OUTCOME_UNSPECIFIED HashAheadResponse_Outcome = 0 // the origin would, or the hash is logged
+	HashAheadResponse_OUTCOME_PENDING     HashAheadResponse_Outcome = 1
+	HashAheadResponse_OUTCOME_NOT_NOW     HashAheadResponse_Outcome = 2 // nor for any other file
+	HashAheadResponse_OUTCOME_NOT_THIS    HashAheadResponse_Outcome = 3 // it is on tape, or its reading has failed
+)
+
+// Enum value maps for HashAheadResponse_Outcome.
+var (
+	HashAheadResponse_Outcome_name = map[int32]string{
+		0: "OUTCOME_UNSPECIFIED",
+		1: "OUTCOME_PENDING",
+		2: "OUTCOME_NOT_NOW",
+		3: "OUTCOME_NOT_THIS",
+	}
+	HashAheadResponse_Outcome_value = map[string]int32{
+		"OUTCOME_UNSPECIFIED": 0,
+		"OUTCOME_PENDING":     1,
+		"OUTCOME_NOT_NOW":     2,
+		"OUTCOME_NOT_THIS":    3,
+	}
+)
+
+func (x HashAheadResponse_Outcome) Enum() *HashAheadResponse_Outcome {
+	p := new(HashAheadResponse_Outcome)
+	*p = x
+	return p
+}
+
+func (x HashAheadResponse_Outcome) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HashAheadResponse_Outcome) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_origin_proto_enumTypes[0].Descriptor()
+}
+
+func (HashAheadResponse_Outcome) Type() protoreflect.EnumType {
+	return &file_api_origin_proto_enumTypes[0]
+}
+
+func (x HashAheadResponse_Outcome) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HashAheadResponse_Outcome.Descriptor instead.
+func (HashAheadResponse_Outcome) EnumDescriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{8, 0}
+}
+
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
@@ -501,6 +553,250 @@ func (x *HashResponse) GetNoFolder() bool {
 	return false
 }
 
+type HashAheadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`  // its entry
+	Lead          bool                   `protobuf:"varint,2,opt,name=lead,proto3" json:"lead,omitempty"` // without this, the origin only says whether it would have its copy read
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashAheadRequest) Reset() {
+	*x = HashAheadRequest{}
+	mi := &file_api_origin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashAheadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashAheadRequest) ProtoMessage() {}
+
+func (x *HashAheadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashAheadRequest.ProtoReflect.Descriptor instead.
+func (*HashAheadRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HashAheadRequest) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *HashAheadRequest) GetLead() bool {
+	if x != nil {
+		return x.Lead
+	}
+	return false
+}
+
+type HashAheadResponse struct {
+	state         protoimpl.MessageState    `protogen:"open.v1"`
+	Outcome       HashAheadResponse_Outcome `protobuf:"varint,1,opt,name=outcome,proto3,enum=tess.v1.HashAheadResponse_Outcome" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashAheadResponse) Reset() {
+	*x = HashAheadResponse{}
+	mi := &file_api_origin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashAheadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashAheadResponse) ProtoMessage() {}
+
+func (x *HashAheadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashAheadResponse.ProtoReflect.Descriptor instead.
+func (*HashAheadResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *HashAheadResponse) GetOutcome() HashAheadResponse_Outcome {
+	if x != nil {
+		return x.Outcome
+	}
+	return HashAheadResponse_OUTCOME_UNSPECIFIED
+}
+
+type RucioRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"` // as SCOPE:NAME
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RucioRequest) Reset() {
+	*x = RucioRequest{}
+	mi := &file_api_origin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RucioRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RucioRequest) ProtoMessage() {}
+
+func (x *RucioRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RucioRequest.ProtoReflect.Descriptor instead.
+func (*RucioRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RucioRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type RucioResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*RucioFile           `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RucioResponse) Reset() {
+	*x = RucioResponse{}
+	mi := &file_api_origin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RucioResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RucioResponse) ProtoMessage() {}
+
+func (x *RucioResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RucioResponse.ProtoReflect.Descriptor instead.
+func (*RucioResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RucioResponse) GetFiles() []*RucioFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type RucioFile struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // as SCOPE:NAME
+	File          *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // its size and adler32, and its path if the origin has a replica
+	Lack          string                 `protobuf:"bytes,3,opt,name=lack,proto3" json:"lack,omitempty"` // otherwise, why it has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RucioFile) Reset() {
+	*x = RucioFile{}
+	mi := &file_api_origin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RucioFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RucioFile) ProtoMessage() {}
+
+func (x *RucioFile) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RucioFile.ProtoReflect.Descriptor instead.
+func (*RucioFile) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RucioFile) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RucioFile) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *RucioFile) GetLack() string {
+	if x != nil {
+		return x.Lack
+	}
+	return ""
+}
+
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -511,7 +807,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +819,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +832,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{7}
+	return file_api_origin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CompareRequest) GetFile() uint64 {
@@ -563,7 +859,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +871,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +884,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{8}
+	return file_api_origin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
@@ -614,7 +910,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +922,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[9]
+	mi := &file_api_origin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +935,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{9}
+	return file_api_origin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *VouchRequest) GetFile() uint64 {
@@ -661,7 +957,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_api_origin_proto_msgTypes[10]
+	mi := &file_api_origin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +969,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[10]
+	mi := &file_api_origin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +982,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{10}
+	return file_api_origin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VouchResponse) GetVouched() bool {
@@ -764,7 +1060,25 @@ const file_api_origin_proto_rawDesc = "" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x12\x16\n" +
 	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x1a\n" +
 	"\bunproven\x18\x05 \x01(\bR\bunproven\x12\x1b\n" +
-	"\tno_folder\x18\x06 \x01(\bR\bnoFolder\":\n" +
+	"\tno_folder\x18\x06 \x01(\bR\bnoFolder\"I\n" +
+	"\x10HashAheadRequest\x12!\n" +
+	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x12\n" +
+	"\x04lead\x18\x02 \x01(\bR\x04lead\"\xb5\x01\n" +
+	"\x11HashAheadResponse\x12<\n" +
+	"\aoutcome\x18\x01 \x01(\x0e2\".tess.v1.HashAheadResponse.OutcomeR\aoutcome\"b\n" +
+	"\aOutcome\x12\x17\n" +
+	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fOUTCOME_PENDING\x10\x01\x12\x13\n" +
+	"\x0fOUTCOME_NOT_NOW\x10\x02\x12\x14\n" +
+	"\x10OUTCOME_NOT_THIS\x10\x03\"$\n" +
+	"\fRucioRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"9\n" +
+	"\rRucioResponse\x12(\n" +
+	"\x05files\x18\x01 \x03(\v2\x12.tess.v1.RucioFileR\x05files\"V\n" +
+	"\tRucioFile\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\x04file\x18\x02 \x01(\v2\r.tess.v1.FileR\x04file\x12\x12\n" +
+	"\x04lack\x18\x03 \x01(\tR\x04lack\":\n" +
 	"\x0eCompareRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\tR\x05round\"\xbf\x01\n" +
@@ -781,10 +1095,12 @@ const file_api_origin_proto_rawDesc = "" +
 	"\vother_names\x18\x02 \x03(\tR\n" +
 	"otherNames\x12\x12\n" +
 	"\x04seen\x18\x03 \x01(\bR\x04seen\x12\x12\n" +
-	"\x04gone\x18\x04 \x01(\bR\x04gone2u\n" +
+	"\x04gone\x18\x04 \x01(\bR\x04gone2\xf3\x01\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
-	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2\x80\x01\n" +
+	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse\x12B\n" +
+	"\tHashAhead\x12\x19.tess.v1.HashAheadRequest\x1a\x1a.tess.v1.HashAheadResponse\x128\n" +
+	"\x05Rucio\x12\x15.tess.v1.RucioRequest\x1a\x16.tess.v1.RucioResponse0\x012\x80\x01\n" +
 	"\bReplicas\x12<\n" +
 	"\aCompare\x12\x17.tess.v1.CompareRequest\x1a\x18.tess.v1.CompareResponse\x126\n" +
 	"\x05Vouch\x12\x15.tess.v1.VouchRequest\x1a\x16.tess.v1.VouchResponseB\x16Z\x14example.org/tess/apib\x06proto3"
@@ -801,47 +1117,62 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_origin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_api_origin_proto_goTypes = []any{
-	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
-	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
-	(*OtherCopy)(nil),       // 2: tess.v1.OtherCopy
-	(*EmptyPart)(nil),       // 3: tess.v1.EmptyPart
-	(*Unproven)(nil),        // 4: tess.v1.Unproven
-	(*HashRequest)(nil),     // 5: tess.v1.HashRequest
-	(*HashResponse)(nil),    // 6: tess.v1.HashResponse
-	(*CompareRequest)(nil),  // 7: tess.v1.CompareRequest
-	(*CompareResponse)(nil), // 8: tess.v1.CompareResponse
-	(*VouchRequest)(nil),    // 9: tess.v1.VouchRequest
-	(*VouchResponse)(nil),   // 10: tess.v1.VouchResponse
-	nil,                     // 11: tess.v1.ListResponse.RefusedEntry
-	nil,                     // 12: tess.v1.ListResponse.NoFolderEntry
-	nil,                     // 13: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),            // 14: tess.v1.File
+	(HashAheadResponse_Outcome)(0), // 0: tess.v1.HashAheadResponse.Outcome
+	(*ListRequest)(nil),            // 1: tess.v1.ListRequest
+	(*ListResponse)(nil),           // 2: tess.v1.ListResponse
+	(*OtherCopy)(nil),              // 3: tess.v1.OtherCopy
+	(*EmptyPart)(nil),              // 4: tess.v1.EmptyPart
+	(*Unproven)(nil),               // 5: tess.v1.Unproven
+	(*HashRequest)(nil),            // 6: tess.v1.HashRequest
+	(*HashResponse)(nil),           // 7: tess.v1.HashResponse
+	(*HashAheadRequest)(nil),       // 8: tess.v1.HashAheadRequest
+	(*HashAheadResponse)(nil),      // 9: tess.v1.HashAheadResponse
+	(*RucioRequest)(nil),           // 10: tess.v1.RucioRequest
+	(*RucioResponse)(nil),          // 11: tess.v1.RucioResponse
+	(*RucioFile)(nil),              // 12: tess.v1.RucioFile
+	(*CompareRequest)(nil),         // 13: tess.v1.CompareRequest
+	(*CompareResponse)(nil),        // 14: tess.v1.CompareResponse
+	(*VouchRequest)(nil),           // 15: tess.v1.VouchRequest
+	(*VouchResponse)(nil),          // 16: tess.v1.VouchResponse
+	nil,                            // 17: tess.v1.ListResponse.RefusedEntry
+	nil,                            // 18: tess.v1.ListResponse.NoFolderEntry
+	nil,                            // 19: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),                   // 20: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	14, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	4,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
-	3,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
-	2,  // 3: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
-	11, // 4: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
-	12, // 5: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
-	14, // 6: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	13, // 7: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	6,  // 8: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	0,  // 9: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	5,  // 10: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	7,  // 11: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	9,  // 12: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	1,  // 13: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	6,  // 14: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	8,  // 15: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	10, // 16: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	20, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	5,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	4,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
+	3,  // 3: tess.v1.ListResponse.other_copies:type_name -> tess.v1.OtherCopy
+	17, // 4: tess.v1.ListResponse.refused:type_name -> tess.v1.ListResponse.RefusedEntry
+	18, // 5: tess.v1.ListResponse.no_folder:type_name -> tess.v1.ListResponse.NoFolderEntry
+	20, // 6: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	20, // 7: tess.v1.HashAheadRequest.file:type_name -> tess.v1.File
+	0,  // 8: tess.v1.HashAheadResponse.outcome:type_name -> tess.v1.HashAheadResponse.Outcome
+	12, // 9: tess.v1.RucioResponse.files:type_name -> tess.v1.RucioFile
+	20, // 10: tess.v1.RucioFile.file:type_name -> tess.v1.File
+	19, // 11: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	7,  // 12: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	1,  // 13: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	6,  // 14: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	8,  // 15: tess.v1.Archive.HashAhead:input_type -> tess.v1.HashAheadRequest
+	10, // 16: tess.v1.Archive.Rucio:input_type -> tess.v1.RucioRequest
+	13, // 17: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	15, // 18: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	2,  // 19: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	7,  // 20: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	9,  // 21: tess.v1.Archive.HashAhead:output_type -> tess.v1.HashAheadResponse
+	11, // 22: tess.v1.Archive.Rucio:output_type -> tess.v1.RucioResponse
+	14, // 23: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	16, // 24: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	19, // [19:25] is the sub-list for method output_type
+	13, // [13:19] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -855,13 +1186,14 @@ func file_api_origin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   14,
+			NumEnums:      1,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
 		GoTypes:           file_api_origin_proto_goTypes,
 		DependencyIndexes: file_api_origin_proto_depIdxs,
+		EnumInfos:         file_api_origin_proto_enumTypes,
 		MessageInfos:      file_api_origin_proto_msgTypes,
 	}.Build()
 	File_api_origin_proto = out.File

@@ -3,12 +3,14 @@ package cli
 import (
 	"context"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/origin"
 	"example.org/tess/internal/data/origin/archive"
+	"example.org/tess/internal/data/origin/rucio"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -18,9 +20,16 @@ func newOriginCommand() *cobra.Command {
 	var where archive.Config
 	var cfg origin.Config
 	var spool units.Size
-	cmd := newRoleCommand(api.Role_ROLE_ORIGIN, "Serve an archive to the caches", &options, func(ctx context.Context, n *node.Node) (err error) {
+	var rucioFile string
+	open := func() (err error) {
+		if cfg.Archive, err = archive.Open(where); err == nil && rucioFile != "" {
+			cfg.Rucio, err = rucio.Open(rucioFile, where)
+		}
+		return err
+	}
+	cmd := newRoleCommand(api.Role_ROLE_ORIGIN, "Serve an archive to the caches", &options, func(ctx context.Context, n *node.Node) error {
 		where.Dial, where.Roster = n.Dialer.DialContext, filepath.Join(n.Dir, "data-servers")
-		if cfg.Archive, err = archive.Open(where); err != nil {
+		if err := open(); err != nil {
 			return err
 		}
 		return origin.Run(ctx, n, cfg)
@@ -34,7 +43,12 @@ func newOriginCommand() *cobra.Command {
 		if where.Location == "" {
 			return usagef("say where the files are with --archive")
 		}
-		if _, err := archive.Open(where); err != nil || where.Remote() { // before the join, which may wait
+		if !cmd.Flags().Changed("hash-ahead") {
+			// It keeps first reads from waiting for an origin that is lost. It is off for S3, where each byte read may be
+			// billed: turn it on where that is free. See journal/hashing-ahead.md.
+			cfg.HashAhead = !strings.HasPrefix(where.Location, "s3+")
+		}
+		if err := open(); err != nil || where.Remote() { // before the join, which may wait
 			return err
 		}
 		return origin.CheckApart(options.Dir, where.Location)
@@ -45,6 +59,8 @@ func newOriginCommand() *cobra.Command {
 	f.StringVar(&where.CA, "archive-ca", "", "a `file` or folder of PEM certificates to trust for the archive's server, such as /etc/grid-security/certificates (default: the system's)")
 	f.StringVar(&where.Cert, "archive-cert", "", "a `file` with an X.509 proxy, or a certificate and its key, to show the server; read again when it changes")
 	f.StringVar(&where.OAuth, "archive-oauth", "", "a YAML `file` with the token_url, client_id, client_secret, scope and audience by which to get and renew bearer tokens")
+	f.StringVar(&rucioFile, "rucio", "", "a YAML `file` with Rucio's url, an account, and the rse that this archive is, so that users can add rucio:SCOPE:NAME")
+	f.BoolVar(&cfg.HashAhead, "hash-ahead", false, "compare mirrored files that have no checksum before jobs need them, 8 at a time (default: true, except for S3)")
 	f.Var(&spool, "spool-size", "disk in --dir for copies of the files just hashed, so that the archive sends them once (default: a quarter of what is free, at most 200GB; none for a folder)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent")
 	return cmd

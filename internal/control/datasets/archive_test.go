@@ -24,10 +24,10 @@ func (g grid) check(errs ...error) {
 }
 
 // addOrigin returns once the origin is up, with what stops it.
-func (g grid) addOrigin(name, location string) (stop func()) {
+func (g grid) addOrigin(name, location string, flags ...string) (stop func()) {
 	token := g.Run("admin", "token", "issue", "origin", name)
 	cmd := g.Command(g.Context(), "origin", "--dir", g.TempDir(), "--join", token, "--listen", must(node.FreeAddresses(1))(g)[0], "--archive", location)
-	cmd.Stderr = g.Output()
+	cmd.Args, cmd.Stderr = append(cmd.Args, flags...), g.Output()
 	g.check(cmd.Start())
 	stop = func() { _, _ = cmd.Process.Kill(), cmd.Wait() }
 	g.Cleanup(stop)

@@ -70,7 +70,12 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	case len(req.GetPaths()) > 0:
 		ls := svc.newLister(req.GetSkipEmptyFolders())
 		defer ls.close()
-		if l.Files, l.aliases, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
+		if slices.ContainsFunc(req.GetPaths(), isRucio) {
+			l.Files, err = ls.listRucio(ctx, req.GetPaths())
+		} else {
+			l.Files, l.aliases, err = ls.listArchive(ctx, req.GetPaths())
+		}
+		if err == nil {
 			err = svc.prove(ctx, l)
 		}
 	case len(req.GetFromTasks()) > 0:

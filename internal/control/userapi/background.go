@@ -33,6 +33,7 @@ func (svc *Service) Lead(ctx context.Context) {
 	chores.Go(func() { svc.cleanUp(ctx) })
 	chores.Go(func() { svc.runTimers(ctx) })
 	chores.Go(func() { svc.delivery.Lead(ctx) })
+	chores.Go(func() { svc.Datasets.HashAhead(ctx) })
 	chores.Wait()
 }
 

@@ -20,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/origin/archive"
+	"example.org/tess/internal/data/origin/rucio"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 )
@@ -27,13 +28,17 @@ import (
 // Config is an origin's own settings.
 type Config struct {
 	Archive   archive.Archive
-	AccessLog string // a file to which a JSON line is appended for each run of blocks sent; empty for none
-	SpoolSize int64  // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
+	AccessLog string           // a file to which a JSON line is appended for each run of blocks sent; empty for none
+	SpoolSize int64            // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
+	Rucio     *rucio.Catalogue // nil for none
+	HashAhead bool             // its files may be read for their hashes before a job needs them
 }
 
 type server struct {
 	*node.Node
 	archive   archive.Archive
+	rucio     *rucio.Catalogue
+	hashAhead bool
 	trees     *trees
 	egress    *rate.Limiter
 	accessLog *content.AccessLog
@@ -42,7 +47,7 @@ type server struct {
 
 // Run serves as an origin until ctx ends.
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
-	s := &server{Node: n, archive: cfg.Archive, egress: rate.NewLimiter(rate.Inf, content.WideSize)}
+	s := &server{Node: n, archive: cfg.Archive, rucio: cfg.Rucio, hashAhead: cfg.HashAhead, egress: rate.NewLimiter(rate.Inf, content.WideSize)}
 	if s.accessLog, err = content.OpenAccessLog(cfg.AccessLog, n.Log); err != nil {
 		return err
 	}
@@ -94,7 +99,7 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	if err != nil {
 		return err
 	}
-	if name, _ := archive.Clean(file.GetPath()); name != file.GetPath() || name == "" || file.GetObject() != "" {
+	if !isOwn(file) {
 		return fmt.Errorf("%q is not a file of origin %s: %w", file.GetPath(), s.Name, content.ErrUnavailable)
 	}
 	tree, closer, err := s.trees.open(ctx, file, req, out)
@@ -127,6 +132,12 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 		return fmt.Errorf("%q did not match its tree, and will be checked again: %s", file.GetPath(), err.Error())
 	}
 	return err
+}
+
+// isOwn reports whether an entry can be of a file in an archive.
+func isOwn(file *api.File) bool {
+	name, _ := archive.Clean(file.GetPath())
+	return name == file.GetPath() && name != "" && file.GetObject() == ""
 }
 
 type readerFunc func([]byte) (int, error)

@@ -81,7 +81,9 @@ func (s *site) start() {
 	a, err := archive.Open(archive.Config{Location: s.location})
 	s.check(err)
 	n := s.Join(&api.Node{Name: "origin", Role: api.Role_ROLE_ORIGIN, Address: s.origin.Address}, s.origin.Dir)
-	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error { return Run(ctx, n, Config{a, s.log, s.spoolSize}) })
+	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error {
+		return Run(ctx, n, Config{Archive: a, AccessLog: s.log, SpoolSize: s.spoolSize})
+	})
 }
 
 func (s *site) check(err error) {

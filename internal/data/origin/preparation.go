@@ -26,6 +26,7 @@ const (
 type preparation struct {
 	watchdog *liveness.Watchdog // runs while the archive is waited for
 	begun    atomic.Bool        // a byte has come
+	unwanted atomic.Bool        // no reader has asked for it yet, so it keeps nothing on disk and counts as no delay
 	turns    chan struct{}
 
 	done chan struct{}
@@ -58,17 +59,22 @@ func (ps *preparations) find(key string) *preparation {
 
 // start returns the file's preparation, which is work unless another is under way.
 func (ps *preparations) start(key string, work func(*preparation) (*content.Tree, error)) *preparation {
+	return ps.begin(key, false, work)
+}
+
+func (ps *preparations) begin(key string, unwanted bool, work func(*preparation) (*content.Tree, error)) *preparation {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p := ps.byFile[key]; p != nil {
 		return p
 	}
 	p := &preparation{turns: ps.turns, done: make(chan struct{}), changed: make(chan struct{})}
+	p.unwanted.Store(unwanted)
 	var late, stalled bool // guarded by ps.mu
 	mark := func(flag *bool, count *int) {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
-		if !*flag && ps.byFile[key] == p {
+		if !*flag && ps.byFile[key] == p && !p.unwanted.Load() {
 			*flag = true
 			*count++
 		}
@@ -109,6 +115,7 @@ func (ps *preparations) start(key string, work func(*preparation) (*content.Tree
 // await returns when p has ended. A request that may be delayed is told to come back instead, unless that is soon.
 // Slow files come in runs, so while one is under way nobody waits to find out.
 func (ps *preparations) await(ctx context.Context, p *preparation, req content.Request, out *content.Sender) error {
+	p.unwanted.Store(false)
 	var giveUp <-chan time.Time
 	if req.MayDelay && req.Count > 0 {
 		giveUp = time.After(ps.patience())

@@ -111,7 +111,9 @@ func (t *trees) hash(p *preparation, file *api.File, withAdler32 bool) (r readin
 		if withAdler32 {
 			also = append(also, adler)
 		}
-		r.copy = t.spool.create(key(file), file.GetSize())
+		if !p.unwanted.Load() {
+			r.copy = t.spool.create(key(file), file.GetSize())
+		}
 		if r.copy != nil {
 			also = append(also, r.copy)
 		}

@@ -178,6 +178,10 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		switch {
 		case err != nil:
 			return nil, err
+		case good && p.unwanted.Load():
+			return r.tree, nil
+		case repeated && p.unwanted.Load(): // a mirror may yet catch up before the file is needed
+			return nil, fmt.Errorf("%q %s", file.GetPath(), fault)
 		case good:
 			t.trouble.acquit(file)
 			if err := t.save(file, r.tree); err != nil {

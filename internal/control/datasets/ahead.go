@@ -1,0 +1,224 @@
+package datasets
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
+)
+
+// The first read of a file with no checksum needs every origin that has had a copy. So the leader has those reads done
+// while the origins are all up, and losing one then holds up only the files that it has not reached.
+
+const (
+	aheadTurns = 8    // files at a time
+	aheadPage  = 128  // entries that are looked at together
+	aheadRate  = 5000 // entries a second
+	aheadTasks = 256  // the newest tasks, whose datasets go first
+	// aheadRest is after how many leases a file that was on tape, or could not be hashed, is tried again.
+	aheadRest = 1440
+)
+
+// A sweep is how far one dataset has been gone through. A new leader starts again, and finds the hashes in the catalogue.
+type sweep struct {
+	next  uint64
+	again time.Time // if it has passed over a file
+}
+
+// An unhashed file is one whose first read would wait for several origins.
+type unhashed struct {
+	*api.File
+	index   uint64 // in its dataset
+	origins []*api.Node
+}
+
+type hasher struct {
+	*Service
+	turns errgroup.Group
+	pace  *rate.Limiter
+
+	mu      sync.Mutex
+	sweeps  map[uint64]*sweep    // by dataset
+	resting map[string]time.Time // origins that were away or busy, and until when they are not asked
+}
+
+// HashAhead gets hashes ahead of need until ctx, that of one leadership, ends.
+func (svc *Service) HashAhead(ctx context.Context) {
+	h := &hasher{Service: svc, pace: rate.NewLimiter(aheadRate, aheadPage), resting: map[string]time.Time{}}
+	h.turns.SetLimit(aheadTurns)
+	for ctx.Err() == nil {
+		changed := svc.Front.Node.Changed()
+		round, end := context.WithTimeout(ctx, svc.Front.Directory().Lease())
+		if len(svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")) > 1 {
+			changed = nil
+			svc.Front.Note(round, "hash files ahead of need", h.work(ctx, round))
+		}
+		select {
+		case <-round.Done():
+		case <-changed: // a second origin may have joined
+		}
+		end()
+	}
+	_ = h.turns.Wait()
+}
+
+// work starts readings until the round ends, so that a dataset which has become urgent waits no longer than that.
+func (h *hasher) work(ctx, round context.Context) error {
+	datasets, err := frontend.Read(round, h.Front, byUrgency)
+	if err != nil {
+		return err
+	}
+	h.keepOnly(datasets)
+	for _, d := range datasets {
+		for s, goOn := h.sweeps[d.GetId()], true; goOn && h.position(s) < d.GetDataset().GetFiles(); {
+			if err := cmp.Or(h.pace.WaitN(ctx, aheadPage), round.Err()); err != nil {
+				return err
+			}
+			from := h.position(s)
+			end := from + aheadPage
+			files, err := h.page(d, from, end)
+			if err != nil {
+				return err
+			}
+			for _, f := range files {
+				if goOn = round.Err() == nil && h.advance(s, from, f.index+1, f.origins); !goOn {
+					break
+				}
+				from = f.index + 1
+				h.turns.Go(func() error { h.hash(ctx, s, f); return nil })
+			}
+			goOn = goOn && h.advance(s, from, end, nil)
+		}
+	}
+	return nil
+}
+
+// byUrgency lists the archive's datasets: those that unfinished tasks read, and then those last added or asked for.
+func byUrgency(r pebble.Reader) (datasets []*catalog.Header, _ error) {
+	needed, tasks := map[string]int{}, 0
+	err := queue.List(r, "", 0, func(id uint64, p *queue.Progress) (bool, error) {
+		if tasks++; p.GetEndedMs() == 0 {
+			chain, err := queue.ReadChain(r, id)
+			if err != nil {
+				return false, err
+			}
+			for _, ref := range chain[0].Info.GetSpec().GetDatasets() {
+				needed[ref] = 1
+			}
+		}
+		return tasks < aheadTasks, nil
+	})
+	urgency := map[*catalog.Header]int{}
+	err = cmp.Or(err, catalog.List(r, func(d *catalog.Header) {
+		if d.GetSeal().GetSourceTask() == 0 && d.GetSeal().GetUpload() == "" {
+			datasets, urgency[d] = append(datasets, d), needed[d.Ref()]
+		}
+	}))
+	latest := func(d *catalog.Header) int64 { return max(d.GetDataset().GetAddedMs(), d.GetWarmAskedMs()) }
+	slices.SortFunc(datasets, func(a, b *catalog.Header) int {
+		return cmp.Or(urgency[b]-urgency[a], cmp.Compare(latest(b), latest(a)))
+	})
+	return datasets, err
+}
+
+// keepOnly leaves a sweep for each of the datasets, and for no other.
+func (h *hasher) keepOnly(datasets []*catalog.Header) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	sweeps := make(map[uint64]*sweep, len(datasets))
+	for _, d := range datasets {
+		s := h.sweeps[d.GetId()]
+		if s == nil || s.next >= d.GetDataset().GetFiles() && !s.again.IsZero() && time.Now().After(s.again) {
+			s = &sweep{}
+		}
+		sweeps[d.GetId()] = s
+	}
+	h.sweeps = sweeps
+}
+
+func (h *hasher) position(s *sweep) uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return s.next
+}
+
+// advance moves a sweep on, unless it has been put back meanwhile or one of the origins is resting.
+func (h *hasher) advance(s *sweep, from, to uint64, origins []*api.Node) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if s.next != from || slices.ContainsFunc(origins, func(n *api.Node) bool { return time.Now().Before(h.resting[n.GetName()]) }) {
+		return false
+	}
+	s.next = to
+	return true
+}
+
+func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, err error) {
+	origins := h.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	err = h.Front.Log.View(func(r pebble.Reader) error {
+		return d.Members(r, index, func(m catalog.Member) (bool, error) {
+			f, err := catalog.File(r, m.File)
+			if err == nil && f.Adler32 == nil && len(f.GetHash()) == 0 && f.GetSize() > 0 {
+				var past catalog.Past
+				past, err = catalog.PastOf(r, f)
+				needed := slices.DeleteFunc(holders(origins, f), func(n *api.Node) bool { return !awaited(n, nil, slices.Contains(past.Seen, n.GetName()), false) })
+				if len(needed) > 1 {
+					files = append(files, unhashed{f, index, needed})
+				}
+			}
+			index++
+			return index < end, err
+		})
+	})
+	return files, err
+}
+
+// hash has one origin do a file's first read, once the others have said that their copies may be read.
+func (h *hasher) hash(ctx context.Context, s *sweep, f unhashed) {
+	for i := range f.origins {
+		origin := f.origins[(f.index+uint64(i))%uint64(len(f.origins))]
+		outcome := h.ask(ctx, origin, &api.HashAheadRequest{File: f.File, Lead: i == len(f.origins)-1})
+		if outcome == api.HashAheadResponse_OUTCOME_UNSPECIFIED {
+			continue
+		}
+		lease := h.Front.Directory().Lease()
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if outcome == api.HashAheadResponse_OUTCOME_NOT_NOW {
+			s.next, h.resting[origin.GetName()] = min(s.next, f.index), time.Now().Add(lease)
+		} else {
+			s.again = time.Now().Add(aheadRest * lease)
+		}
+		return
+	}
+}
+
+// ask returns an origin's last word.
+func (h *hasher) ask(ctx context.Context, origin *api.Node, req *api.HashAheadRequest) api.HashAheadResponse_Outcome {
+	for {
+		// A job may have had the file read meanwhile, or the reading may have ended between two requests.
+		var entry *api.File
+		_ = h.Front.Log.View(func(r pebble.Reader) (err error) { entry, err = catalog.File(r, req.GetFile().GetId()); return err })
+		if len(entry.GetHash()) > 0 {
+			return api.HashAheadResponse_OUTCOME_UNSPECIFIED
+		}
+		brief, cancel := context.WithTimeout(ctx, hashPatience)
+		resp, err := h.archiveAt(origin).HashAhead(brief, req)
+		cancel()
+		if err != nil {
+			return api.HashAheadResponse_OUTCOME_NOT_NOW
+		} else if resp.GetOutcome() != api.HashAheadResponse_OUTCOME_PENDING {
+			return resp.GetOutcome()
+		}
+	}
+}
