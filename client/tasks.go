@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -82,6 +83,20 @@ func (c *Client) checkKnown(ctx context.Context, wanted bool, what string) error
 	return nil
 }
 
+// takesMore reports whether a leader of release 0.6 might leave some of a task's placeholders as text.
+func takesMore(spec *api.TaskSpec) bool {
+	words, labels := spec.GetProgram().GetCommand(), slices.Clone(spec.GetText())
+	for _, sweep := range spec.GetEach() {
+		labels = append(labels, sweep.GetName())
+	}
+	for _, job := range spec.GetJobs()[:min(len(spec.GetJobs()), 1)] {
+		words, labels = slices.Concat(words, job.GetArgs()), slices.AppendSeq(labels, maps.Keys(job.GetLabels()))
+	}
+	return len(spec.SecondInputs()) > 0 || slices.ContainsFunc(cmdline.Braces(words), func(b cmdline.Brace) bool {
+		return !slices.Contains(labels, b.Name) && (b.Name == api.SeedName || b.Name == api.StepName || strings.HasPrefix(b.Name, api.MetaPrefix))
+	})
+}
+
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
@@ -92,6 +107,9 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	gpus := s.Spec.GetNeeds().WantsGPUs() || slices.ContainsFunc(s.Spec.GetJobs(), func(j *api.JobSpec) bool { return j.GetNeeds().WantsGPUs() })
 	if err == nil {
 		err = cmp.Or(c.checkGPUs(ctx, gpus), c.checkKnown(ctx, s.Spec.GetProgram().GetSample() != 0, "ask for a sample, which needs"))
+	}
+	if err == nil {
+		err = c.checkKnown(ctx, takesMore(s.Spec), "give seeds, metadata or second inputs, which needs")
 	}
 	if err != nil {
 		return nil, err

@@ -79,6 +79,12 @@ func describeTask(out *table, task *api.ShowResponse) {
 	out.pair("Datasets", strings.Join(spec.GetDatasets(), " "))
 	out.pair("Input tasks", strings.Trim(fmt.Sprint(spec.GetInputTasks()), "[]"))
 	out.pair("Glob", spec.GetGlob())
+	for _, in := range spec.GetWith() {
+		out.pair("With", in.Typed())
+	}
+	for _, in := range spec.GetFriends() {
+		out.pair("Friend", in.Typed())
+	}
 	out.pair("After", strings.Trim(fmt.Sprint(spec.GetAfter()), "[]"))
 	if n := spec.GetSkipFailed(); n > 0 {
 		out.row("May skip", counted(n, "failed step"))
@@ -173,6 +179,7 @@ func describeJob(out *table, t target, job client.Job) {
 	out.pair("Pieces", job.PieceProgress())
 	out.pair("Dataset", job.GetDataset())
 	out.pair("Labels", pairs(job.GetLabels()))
+	out.pair("Meta", pairs(job.GetMeta()))
 	out.pair("Arguments", client.CommandLine(job.GetArgs()))
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)

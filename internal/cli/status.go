@@ -104,6 +104,7 @@ type jobLine struct {
 	Reason   string            `json:"reason"`
 	Dataset  string            `json:"dataset,omitempty"`
 	Labels   map[string]string `json:"labels,omitempty"`
+	Meta     map[string]string `json:"meta,omitempty"`
 	*used                      // of a running job
 }
 
@@ -163,7 +164,7 @@ func newJobsCommand() *cobra.Command {
 			}
 			line := jobLine{
 				job.GetJob(), job.GetState(), job.AttemptCount(), telling(job).GetRegion(),
-				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(), nil,
+				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(), job.GetMeta(), nil,
 			}
 			if slices.ContainsFunc(job.GetAttempts(), job.Races) {
 				line.Reason = "a second attempt races a slow one"

@@ -34,9 +34,10 @@ type needOptions struct {
 
 // taskOptions is a task as the user gives it, by flags or in a file.
 type taskOptions struct {
-	needOptions  `yaml:",inline"`
-	chainOptions `yaml:",inline"`
-	keepOptions  `yaml:",inline"`
+	needOptions   `yaml:",inline"`
+	chainOptions  `yaml:",inline"`
+	keepOptions   `yaml:",inline"`
+	secondOptions `yaml:",inline"`
 
 	Name         string         `yaml:"name"`
 	Key          string         `yaml:"key"`
@@ -125,6 +126,7 @@ func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.Dataset, "dataset", "run over the files of dataset `NAME` or NAME@VERSION; may repeat, and a job never mixes datasets")
 	o.chainOptions.addFlags(f)
+	o.secondOptions.addFlags(f)
 	f.Uint32Var(&o.FilesPerJob, "files-per-job", 0, "give each job `N` files, in name order (default 1)")
 	f.Var(&o.SizePerJob, "size-per-job", "give each job files of about this `SIZE` in all")
 	f.Uint32Var(&o.Count, "count", 0, "run `N` jobs with no input (default 1)")
@@ -237,11 +239,11 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(o.applyChain(spec), needsErr, envErr, sampleErr, s.Check(), o.checkImageEnv(spec))
+	err := errors.Join(o.applyChain(spec), o.applySeconds(spec), needsErr, envErr, sampleErr, s.Check(), o.checkImageEnv(spec))
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
-	for _, text := range slices.Concat(o.Command, o.Merge, words(o.Env), words(o.Output), words{o.Name, o.Deliver}) {
+	for _, text := range slices.Concat(o.Command, o.Merge, words(o.Env), words(o.With), words(o.Friend), words(o.Output), words{o.Name, o.Deliver}) {
 		if !utf8.ValidString(text) {
 			err = fmt.Errorf("%q is not UTF-8 text", text)
 		}

@@ -143,6 +143,7 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 	binding = &api.Binding{
 		User: info.GetUser(), Program: info.GetSpec().GetProgram(), Needs: piece.Needs,
 		Args: job.Plan.GetArgs(), Dataset: job.Plan.GetDataset(), Labels: job.Plan.GetLabels(),
+		Meta: job.Plan.GetMeta(), Seeds: info.SeedsOf(job.Number),
 	}
 	if env := job.Plan.GetEnv(); len(env) > 0 {
 		binding.Program = proto.CloneOf(binding.GetProgram())
@@ -156,6 +157,9 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 		if binding.Inputs[i], err = b.input(file); err != nil {
 			return nil, err
 		}
+	}
+	if err := b.addSeconds(binding, info, piece); err != nil {
+		return nil, err
 	}
 	all, err := b.brings(info)
 	binding.Bundle, binding.Image, binding.Software = all.bundle, all.image, all.software

@@ -165,6 +165,12 @@ func (s *step) start(c *Start) error {
 	if info.GetUnplanned() && (c.GetFirst() || c.GetFailure() != "") {
 		s.DeleteAll(plansKey(t.ID))
 	}
+	if c.GetFailsAll() {
+		info.StartFailure = clip(c.GetFailure())
+		s.Put(infoKey(t.ID), info)
+		s.moveAll(t, failed, blocked)
+		return nil
+	}
 	if c.GetFailure() != "" {
 		s.failJob(t, 0, &History{}, &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE}, clip(c.GetFailure()))
 		return nil
@@ -186,6 +192,7 @@ func (s *step) start(c *Start) error {
 			}
 		}
 		info = c.GetInfo()
+		s.counters.takeSeeds(info, c.GetSeal().GetSeeds())
 		t = s.readmit(t, info)
 		s.arrange(t, c.GetSeal())
 	} else {
@@ -193,6 +200,9 @@ func (s *step) start(c *Start) error {
 	}
 	for _, h := range holds {
 		s.holdNew(t, h.job, h.reason)
+	}
+	if len(c.GetWith()) > 0 {
+		info.With = c.GetWith()
 	}
 	info.Awaits = nil
 	s.Put(infoKey(t.ID), info)

@@ -23,7 +23,8 @@ func (q *Queue) Needed() uint32 {
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past06() bool {
-	return c.keepsOutputs() || c.GetDropCopies() != nil || c.GetAddStock() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
+	return c.GetSubmit().GetInfo().GivesMore() || c.GetStart().GetInfo().GivesMore() ||
+		c.keepsOutputs() || c.GetDropCopies() != nil || c.GetAddStock() != nil || c.GetSweep().GetNamesHolds() || c.GetSubmit().GetInfo().GetWantsGpus() ||
 		c.GetSubmit().GetInfo().GetSampled() ||
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
 		len(c.GetSubmit().GetInfo().GetRecipe()) > 0 ||

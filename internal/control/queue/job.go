@@ -41,6 +41,7 @@ type Job struct {
 	Room        int64      // disk for its inputs
 	Files       []uint64   // catalogue ids
 	Sizes       []int64
+	With        []*Common
 	Steps       api.Steps
 	Saves       bool // an interruption does not cost it everything
 	Since       time.Time
@@ -50,6 +51,7 @@ type Job struct {
 
 	asked        *api.Needs // before any raise
 	attemptFloor uint32
+	streams      bool
 }
 
 // Window reads up to limit waiting jobs of a task, numbered from `from` up, and the number to go on from.
@@ -137,7 +139,7 @@ func (v *View) reason(at phase, h *History) string {
 		if ByHand(h.GetReason()) {
 			return waitedTooLong
 		}
-		return cmp.Or(h.GetReason(), waitedTooLong)
+		return cmp.Or(h.GetReason(), v.Info.GetStartFailure(), waitedTooLong)
 	default:
 		return ""
 	}
@@ -149,17 +151,14 @@ func NewJob(info *Info, plan *Plan, h *History) *Job {
 	j := &Job{
 		Number: plan.GetJob(), asked: Override(info.GetSpec().GetNeeds(), plan.GetNeeds()),
 		Files: plan.GetFiles(), Sizes: plan.GetSizes(), Earlier: h.GetRuns(), Plan: plan, History: h,
+		With: info.GetWith(), streams: program.GetStream(),
 	}
 	if len(h.GetFiles()) > 0 {
 		j.Files, j.Sizes = h.GetFiles(), h.GetSizes()
 	}
 	j.Needs, j.Steps = h.raised(j.asked), api.StepsOf(program, plan.GetArgs(), j.Sizes)
 	j.Saves = program.GetCheckpoint() != "" || j.Steps.Count() > 1
-	if !program.GetStream() {
-		for _, size := range j.Sizes {
-			j.Room += size
-		}
-	}
+	j.Room = j.room(0, len(j.Sizes))
 	if info.GetMerges() != "" {
 		j.Room *= 2 // the result may be as large as its parts
 	}

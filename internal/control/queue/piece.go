@@ -67,9 +67,7 @@ func (j *Job) Piece(first, end uint32) *Piece {
 			p.Room = 2 * parts // the result may be as large as its parts
 		}
 	case j.Room > 0:
-		for _, size := range j.Sizes[p.From:p.To] {
-			p.Room += size
-		}
+		p.Room = j.room(p.From, p.To)
 	}
 	return p
 }

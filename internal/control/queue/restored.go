@@ -59,6 +59,7 @@ func (s *step) jump(c *Restored) (j jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := s.jump(c)
+	s.counters.Seeds = nil // the lost history may have given out any under that key
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)

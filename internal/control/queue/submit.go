@@ -197,6 +197,7 @@ func MemberFile(stored *api.Stored, m *api.Member) *api.File {
 
 func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	spec := info.GetSpec()
+	s.counters.takeSeeds(info, seal.GetSeeds())
 	info.SubmittedMs, info.Bundle, info.Image = s.now, s.claim(spec.GetBundle()), s.claim(spec.GetImage())
 	s.Put(infoKey(id), info)
 	s.Set(openKeys().U64(id), nil)

@@ -184,6 +184,11 @@ func (v *View) history(job uint32, st state) (*History, error) {
 
 // Plan reads what a job has of its own.
 func (v *View) Plan(job uint32) (*Plan, error) {
+	plan, err := v.storedPlan(job)
+	return plan, cmp.Or(err, v.Info.Unshare(plan))
+}
+
+func (v *View) storedPlan(job uint32) (*Plan, error) {
 	plan := &Plan{Job: job}
 	var err error
 	if v.plans != nil && job >= v.plansFrom && job <= v.plansLast {

@@ -26,7 +26,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	"TaskSpec": {
 		step: "program needs",
 		ignored: "bundle image software " + // by their content: see treesOf
-			"datasets files_per_job size_per_job count jobs each max_jobs input_tasks glob gather " + // by the bindings that they lead to
+			"datasets files_per_job size_per_job count jobs each max_jobs input_tasks glob gather with friends " + // by the bindings that they lead to
 			"name no_hold private after skip_failed skip_failed_percent text hard_time priority keeping reuse",
 	},
 	"Program": {
@@ -39,15 +39,17 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	"Resources": {step: "cores gpus", ignored: "memory_bytes disk_bytes"},
 	"Binding": {
 		step: "id dataset " + // only where they can be seen: see keysOf
-			"program args needs inputs labels software",
+			"program args needs inputs labels software meta seeds with friends",
 		ignored: "bundle image " + // by their content
 			"user output_capability checkpoint_capability resume piece tries may_skip confirmed await_stores staged_columns " +
 			"yield_after_s race give_way reuse",
 	},
-	"AttemptID": {step: "job", ignored: "task attempt piece handout"},
-	"Shown":     {step: "path env python_path", ignored: "tree"}, // by its content
-	"Input":     {step: "file packs", ignored: "capability"},
-	"File":      {step: "path size hash", ignored: "id adler32 origins object stamps pinned other_names restore regions"},
+	"AttemptID":   {step: "job", ignored: "task attempt piece handout"},
+	"Shown":       {step: "path env python_path", ignored: "tree"}, // by its content
+	"NamedInputs": {step: "name inputs"},
+	"Seeds":       {step: "key first"},
+	"Input":       {step: "file packs", ignored: "capability"},
+	"File":        {step: "path size hash", ignored: "id adler32 origins object stamps pinned other_names restore regions"},
 }
 
 // classOf also reports whether the field is listed.

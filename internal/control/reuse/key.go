@@ -152,7 +152,7 @@ func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
 		if len(inputs) == 0 || mentions(words, "{job}") || mentions(words, "TESS_JOB") {
 			b.Id = &api.AttemptID{Job: job.Number}
 		}
-		if mentions(words, "{dataset}") {
+		if mentions(words, "{dataset}") || mentions(words, api.StepName) {
 			b.Dataset = dataset
 		}
 		return (&hasher{level: level}).add(b)

@@ -12,7 +12,7 @@ const maxAwaited = 1000
 
 // Awaited lists the tasks that must be done before one with this spec starts.
 func Awaited(spec *api.TaskSpec) []uint64 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(spec.GetAfter(), spec.GetInputTasks()))))
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(spec.GetAfter(), spec.GetInputTasks(), SecondTasks(spec)))))
 }
 
 // checkChain refuses now what it can, since a task over another's outputs is split only when nobody may be watching.
@@ -42,5 +42,5 @@ func checkChain(spec *api.TaskSpec) error {
 	if spec.GetGather() || spec.GetSizePerJob() > 0 {
 		files = 2
 	}
-	return checkJob(spec.GetProgram(), nil, int(min(files, 2)))
+	return checkJob(spec, nil, int(min(files, 2)))
 }

@@ -63,7 +63,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
+	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), checkColumns(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec), checkSeconds(spec))
 	if p := frozen.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}
@@ -233,7 +233,7 @@ func checkSweeps(spec *api.TaskSpec) error {
 }
 
 func checkSwept(command []string, name string) error {
-	if !uses(command, "{"+name+"}") {
+	if !uses(command, "{"+name+"}") && !uses(command, "{"+api.StepName+"}") {
 		return invalid("the command does not use {%s}, so every value of --each %s would do the same", name, name)
 	}
 	return nil
@@ -265,7 +265,8 @@ func checkLabels(spec *api.TaskSpec) error {
 var braced = regexp.MustCompile(`\{([^{} ]+)\}`)
 
 // checkJob refuses a job whose command cannot be filled in, or whose steps would overwrite each other's outputs.
-func checkJob(p *api.Program, args []string, inputs int) error {
+func checkJob(spec *api.TaskSpec, plan *queue.Plan, inputs int) error {
+	p, args := spec.GetProgram(), plan.GetArgs()
 	words := slices.Concat(p.GetCommand(), args)
 	has := func(placeholder string) bool { return uses(words, placeholder) }
 	one, all := api.PerInput(words), has("{inputs}")
@@ -282,10 +283,15 @@ func checkJob(p *api.Program, args []string, inputs int) error {
 		return invalid("the command must use {first} and {last}, or every step of --entries would read the same entries")
 	case p.GetEntries() != "" && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps():
 		return invalid("with --entries each range writes its outputs: add --merge CMD to combine them, or --keep-steps")
-	case p.GetSlices() > 0 && !has("{slice}"):
+	case p.GetSlices() > 0 && !has("{slice}") && !fillsSeed(spec, plan):
 		return invalid("the command does not use {slice}, so every one of --slices would do the same")
 	case p.GetSlices() == 0 && has("{slice}"):
 		return invalid("the command has {slice}, and the task has no --slices")
+	}
+	if p.GetStayUp() && plan != nil && fillsSeed(spec, plan) {
+		if err := cmdline.CheckStaying(p.GetCommand(), []string{"{" + api.SeedName + "}"}); err != nil {
+			return invalid("with --stay-up, %s", err)
+		}
 	}
 	steps := api.StepsOf(p, args, make([]int64, inputs)).Count()
 	if steps > maxParts && mergesEveryStep(p) {

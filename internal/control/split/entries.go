@@ -17,6 +17,9 @@ func checkEntries(spec *api.TaskSpec) error {
 		if tree != "" {
 			placeholders = append(placeholders, "{first}", "{last}")
 		}
+		for _, name := range append(namesOf(spec.GetFriends()), api.StepName) {
+			placeholders = append(placeholders, "{"+name+"}")
+		}
 		if err := cmdline.CheckStaying(p.GetCommand(), placeholders); err != nil {
 			return invalid("with --stay-up, %s: give that to the program itself, or leave --stay-up out", err)
 		}

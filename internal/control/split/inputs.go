@@ -57,7 +57,7 @@ func Datasets(r pebble.Reader, datasets []*catalog.Header) (in Inputs, _ error) 
 			} else if mixed {
 				name = v.GetDataset()
 			}
-			set.Variants = append(set.Variants, &catalog.Variant{Dataset: name, Labels: v.GetLabels()})
+			set.Variants = append(set.Variants, &catalog.Variant{Dataset: name, Labels: v.GetLabels(), Meta: Overlaid(v.GetMeta(), h.GetDataset().GetMeta())})
 		}
 		in.Sets = append(in.Sets, set)
 	}

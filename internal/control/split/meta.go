@@ -52,7 +52,7 @@ func Overlaid(below, top map[string]string) map[string]string {
 
 // Seeded reports whether a job's steps are given seeds.
 func Seeded(spec *api.TaskSpec, plan *queue.Plan) bool {
-	return spec.GetProgram().GetResult() == "" && (fillsSeed(spec, plan) || jobUses(spec, plan, api.StepName))
+	return spec.GetProgram().GetResult() == "" && (fillsSeed(spec, plan) || jobUses(spec, plan, api.StepName) && !spec.GetReuse())
 }
 
 // fillsSeed reports whether a job's command has {seed}, as neither a label nor text.

@@ -106,7 +106,24 @@ func (in Inputs) variantOf(job *api.JobSpec) *catalog.Variant {
 	} else {
 		maps.Copy(labels, job.GetLabels())
 	}
-	return &catalog.Variant{Dataset: strings.Join(names, severalDatasets), Labels: labels}
+	return &catalog.Variant{Dataset: strings.Join(names, severalDatasets), Labels: labels, Meta: in.metaOf(job, names)}
+}
+
+// metaOf is the metadata on which some of the datasets of a listed job's inputs agree.
+func (in Inputs) metaOf(job *api.JobSpec, datasets []string) (meta map[string]string) {
+	first := !slices.Contains(datasets, theArchive)
+	for _, input := range job.GetInputs() {
+		for _, v := range in.Origins[in.Listed[input].File] {
+			if !slices.Contains(datasets, v.GetDataset()) {
+				continue
+			}
+			if first {
+				meta, first = v.GetMeta(), false
+			}
+			meta = Agreed(meta, v.GetMeta())
+		}
+	}
+	return meta
 }
 
 // checkApart refuses a merge if two of its results would differ only in that one's jobs read from further datasets.

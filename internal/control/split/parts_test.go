@@ -21,7 +21,7 @@ func TestAMergeOfTooManyPartsIsRefusedBeforeTheWork(t *testing.T) {
 		"no merge":          {&api.Program{Command: sliced, Slices: 10_000, Outputs: one, KeepSteps: true}, 7, false},
 		"ranges are fewer":  {&api.Program{Command: ranged, Entries: "Events", Outputs: one, Merge: merge}, 7, false},
 	} {
-		if err := checkJob(c.program, nil, c.inputs); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "at most 50000 parts") {
+		if err := checkJob(&api.TaskSpec{Program: c.program}, nil, c.inputs); (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "at most 50000 parts") {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

@@ -55,7 +55,10 @@ func (c *braceCheck) command(args []string) site {
 	}
 	if p.GetResult() != "" { // a merge, whose {parts} have been renamed
 		fills = append(fills, "output", "parts")
+	} else if !slices.Contains(c.spec.GetText(), api.SeedName) {
+		fills = append(fills, api.SeedName)
 	}
+	fills = append(append(fills, api.StepName), namesOf(c.spec.SecondInputs())...)
 	return site{"the command", cmdline.Braces(slices.Concat(p.GetCommand(), args)), fills}
 }
 
@@ -71,8 +74,11 @@ func envSites(env map[string]string) (sites []site) {
 }
 
 // job checks a job of a variant, which may have arguments and variables of its own.
-func (c *braceCheck) job(dataset string, labels map[string]string, own *api.JobSpec) error {
-	names := slices.Sorted(maps.Keys(labels))
+func (c *braceCheck) job(v *catalog.Variant, own *api.JobSpec) error {
+	dataset, names := v.GetDataset(), slices.Sorted(maps.Keys(v.GetLabels()))
+	for _, key := range slices.Sorted(maps.Keys(v.GetMeta())) {
+		names = append(names, api.MetaPrefix+key)
+	}
 	for _, sweep := range c.spec.GetEach() {
 		names = append(names, sweep.GetName())
 	}
@@ -115,6 +121,8 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 	switch fills := s.fills != nil && slices.Contains(filled, b.Name); {
 	case fills && slices.Contains(c.spec.GetText(), b.Name) && c.spec.GetProgram().GetResult() == "" && !c.leaves(b.Name, labels):
 		return invalid("--text cannot keep {%s} from being filled in %s: rename the program's own, or put that code in a sent file", b.Name, s.what)
+	case fills && b.Name == api.SeedName && slices.Contains(c.labels, b.Name) && !slices.Contains(labels, b.Name):
+		return invalid("{seed} is a label of some jobs, and others have no such label")
 	case fills && b.Name == "dataset" && dataset == "":
 		return invalid("%s has {dataset}, and a job has no one dataset to fill it with: name those of its inputs with --dataset, or use a label", s.what)
 	case fills && b.Name == "dataset" && strings.Contains(dataset, severalDatasets):
@@ -125,7 +133,11 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		return nil
 	}
 	var why string
+	key, isMeta := strings.CutPrefix(b.Name, api.MetaPrefix)
 	known := slices.Concat(filled, c.labels)
+	if strings.Contains(b.Name, "{") { // in {seed:{job}} it is a key of YAML
+		known = append(slices.DeleteFunc(filled, func(name string) bool { return name == api.SeedName }), c.labels...)
+	}
 	near := cmdline.Resembled(b.Name, known)
 	if b.Title && near != b.Name && slices.Contains(slices.Concat(labels, c.labels), near) { // N_{jets} is no slip for a label jet
 		near = ""
@@ -142,9 +154,13 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		}
 	case slices.Contains(c.labels, b.Name):
 		why = "some jobs have no such label"
+	case isMeta && metaKey.MatchString(key):
+		why = lackOfMeta(dataset, labels)
+	case isMeta:
+		why = "metadata takes no format or expression, so work that out in the program or a shell"
 	case (b.Name == "first" || b.Name == "last") && c.spec.GetProgram().GetEntries() == "":
 		why = "the task has no --entries"
-	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last":
+	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last" || slices.Contains(namesOf(c.spec.SecondInputs()), b.Name) || b.Name == api.SeedName && b.Bare:
 		why = "it has no meaning there"
 	case near != "":
 		why = "it may be a misspelling of {" + near + "}"
@@ -162,7 +178,7 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 func CheckBraces(spec *api.TaskSpec, variants []*catalog.Variant) error {
 	c := newBraceCheck(spec, variants)
 	for _, v := range variants {
-		if err := c.job(v.GetDataset(), v.GetLabels(), nil); err != nil {
+		if err := c.job(v, nil); err != nil {
 			return err
 		}
 	}

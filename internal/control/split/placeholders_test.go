@@ -47,8 +47,8 @@ func TestNoPlaceholderIsLeftAsText(t *testing.T) {
 		`program {command: ["a", "{job+1}"]}`:                                                                  "takes no format",
 		`program {command: "a" outputs: "o_{job:03}.root"}`:                                                    "takes no format",
 		`text: ["job:04d", "x:04d"] program {command: ["a", "{job:04d}", "{x:04d}"]}`:                          "",
-		`program {command: ["root", "gen.C({job},{seed})"]}`:                                                   "no such label",
-		`program {command: ["a", "-s{seed}"]}`:                                                                 "no such label",
+		`program {command: ["root", "gen.C({job},{salt})"]}`:                                                   "no such label",
+		`program {command: ["a", "-s{salt}"]}`:                                                                 "no such label",
 		`program {command: ["awk", "{print}"]}`:                                                                "",
 		`program {command: ["jq", "{name}"] outputs: "{a,b}-{job}.root"}`:                                      "",
 		`program {command: ["a", "{\"job\":1}", "p_{T}", "{}", "%{size}"]}`:                                    "",
@@ -95,9 +95,9 @@ func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
 		}
 	}
 	for _, script := range []string{
-		`a "{ job }"`, `a {offset+job}`, `a {input%.root} | awk 1`, `a {job:4} | jq .`, `a --seed {seed} | awk 1`,
-		`a m_{offset+job}`, `a m_{mass*2}`, `a m_{2+mass}`, `perl gen.pl {offset+job}`, `perl gen {job:4}`, `perl -w gen.pl -e {seed}`, `tclsh a.tcl {seed}`,
-		`awk -v s={offset+job} 1`, `awk -v s={seed} 1`, `awk -f a.awk {seed}`, `awk 1 f_{job:4}`, `ls | xargs a {job:4}`,
+		`a "{ job }"`, `a {offset+job}`, `a {input%.root} | awk 1`, `a {job:4} | jq .`, `a --seed {salt} | awk 1`,
+		`a m_{offset+job}`, `a m_{mass*2}`, `a m_{2+mass}`, `perl gen.pl {offset+job}`, `perl gen {job:4}`, `perl -w gen.pl -e {salt}`, `tclsh a.tcl {salt}`,
+		`awk -v s={offset+job} 1`, `awk -v s={salt} 1`, `awk -f a.awk {salt}`, `awk 1 f_{job:4}`, `ls | xargs a {job:4}`,
 		`printf 'a\n{n+1}'`, `printf 'a\nseed{offset+job}'`, `a '#bf{mass:.1f}'`, `a '#bf{job+1}'`, `a {print}`,
 	} {
 		if check(script) == nil {
@@ -139,14 +139,14 @@ func TestBracesThatMayBeAFormulaAreRefusedAndThoseOfTeXAreNot(t *testing.T) {
 			}
 		}
 	}
-	for _, script := range []string{`a m_{offset+mass}`, `a m_{Z+jet}`, `a N_{b-jet}`, `a --seed {seed:d}`, `a out_{i:04d}.root`, `a --cut={cut:.1f}`} {
+	for _, script := range []string{`a m_{offset+mass}`, `a m_{Z+jet}`, `a N_{b-jet}`, `a --seed {salt:d}`, `a out_{i:04d}.root`, `a --cut={cut:.1f}`} {
 		if check(script) == nil {
 			t.Errorf("%s is accepted", script)
 		}
 	}
 	for _, script := range []string{
 		`a 'rgx{mass.*}' 'p_{T}^{jet-1}' '#scale[0.8]{jet-mass}' '$\rm{jet-mass}$' '$2^{n-1}$' '#bf{mass+1}' '#bf{p(jet)}' 'm_{{mass}}' 'N_{{n}+1}' '#bf{{mass}+1}'`,
-		`python3 -c 'print(f"{1000+{job}} {{job}:04d} {seed:d}")'`, `a {1..{n}} {{n}..5} {a,{job}}.txt '{"seed":{job}}' '{seed:{job}}' '{"a":{"b":{job}}}'`,
+		`python3 -c 'print(f"{1000+{job}} {{job}:04d} {salt:d}")'`, `a {1..{n}} {{n}..5} {a,{job}}.txt '{"seed":{job}}' '{seed:{job}}' '{"a":{"b":{job}}}'`,
 		`awk 'BEGIN{srand(n)} {s+{job}}' f`, `jq '{seed:{job}}' f`, `a '{a:1}' '{a:b}' '{mass: {mass}}' ${x:-{job}}`, `{ sleep {n}; }`,
 	} {
 		if err := check(script); err != nil {

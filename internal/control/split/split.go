@@ -79,11 +79,16 @@ func (s *splitter) job(plan *queue.Plan) error {
 		return errEnough
 	}
 	s.files += uint64(len(plan.GetFiles()))
-	if inputs := len(plan.GetFiles()); inputs > s.widest || len(s.spec.GetJobs()) > 0 {
-		if err := checkJob(s.spec.GetProgram(), plan.GetArgs(), inputs); err != nil {
+	if inputs := len(plan.GetFiles()); inputs > s.widest || len(s.spec.GetJobs()) > 0 || plan.GetLabels()[api.SeedName] != "" {
+		if err := checkJob(s.spec, plan, inputs); err != nil {
 			return err
 		}
 		s.widest = inputs
+	}
+	for _, second := range s.spec.SecondInputs() {
+		if _, taken := plan.GetLabels()[second.GetName()]; taken {
+			return labelClash(second.GetName())
+		}
 	}
 	if len(s.spec.GetEach()) == 0 {
 		return s.vary(plan, nil)
@@ -139,11 +144,11 @@ func (s *splitter) listed(in Inputs) error {
 func (s *splitter) listedJob(job *api.JobSpec, in Inputs) (*queue.Plan, error) {
 	variant := in.variantOf(job)
 	needs := queue.Requiring(s.spec.GetNeeds(), job.GetNeeds())
-	plan := &queue.Plan{Args: job.GetArgs(), Needs: needs, Dataset: variant.GetDataset(), Labels: variant.GetLabels(), Env: job.GetEnv()}
+	plan := &queue.Plan{Args: job.GetArgs(), Needs: needs, Dataset: variant.GetDataset(), Labels: variant.GetLabels(), Meta: variant.GetMeta(), Env: job.GetEnv()}
 	if proto.Size(plan) > maxSpecBytes || uses(job.GetArgs(), "\x00") {
 		return nil, invalid("its arguments are longer than %d bytes, or have a zero byte", maxSpecBytes)
 	}
-	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()), s.braces.job(plan.GetDataset(), plan.GetLabels(), job))
+	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()), s.braces.job(variant, job))
 	for name := range job.GetLabels() {
 		err = cmp.Or(err, checkLabel(name))
 	}
@@ -178,6 +183,7 @@ func (s *splitter) divide(set Set) error {
 	open := make([]filling, len(set.Variants))
 	for i, v := range set.Variants {
 		open[i].plan.Dataset, open[i].plan.Labels, open[i].plan.Env = v.GetDataset(), v.GetLabels(), set.Env
+		open[i].plan.Meta = v.GetMeta()
 	}
 	err := set.Members(func(m catalog.Member) (bool, error) {
 		f := &open[m.Variant]

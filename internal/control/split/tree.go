@@ -36,8 +36,9 @@ func (v *Variants) Of(plan *queue.Plan) int {
 			v.index = map[string]int{}
 		}
 		i = len(v.List)
-		v.index[key], v.List = i, append(v.List, &catalog.Variant{Dataset: plan.GetDataset(), Labels: plan.GetLabels()})
+		v.index[key], v.List = i, append(v.List, &catalog.Variant{Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Meta: plan.GetMeta()})
 	}
+	v.List[i].Meta = Agreed(v.List[i].GetMeta(), plan.GetMeta())
 	return i
 }
 
@@ -124,12 +125,12 @@ func Tree(source queue.Chain, fanIn uint32) ([]*queue.Plan, error) {
 				level = append(level, uint32(len(plans)))
 				plans = append(plans, &queue.Plan{
 					Job: uint32(len(plans)), Parts: parts[k*len(parts)/n : (k+1)*len(parts)/n], Leaf: leaf,
-					Dataset: v.GetDataset(), Labels: v.GetLabels(), Intermediate: true,
+					Dataset: v.GetDataset(), Labels: v.GetLabels(), Meta: v.GetMeta(), Intermediate: true,
 				})
 			}
 			parts = level
 		}
-		plans[i] = &queue.Plan{Job: uint32(i), Parts: parts, Leaf: leaf, Dataset: v.GetDataset(), Labels: v.GetLabels()}
+		plans[i] = &queue.Plan{Job: uint32(i), Parts: parts, Leaf: leaf, Dataset: v.GetDataset(), Labels: v.GetLabels(), Meta: v.GetMeta()}
 	}
 	return plans, cmp.Or(err, checkApart(variants.List))
 }

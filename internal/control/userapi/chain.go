@@ -41,12 +41,19 @@ func (t *draft) await(ctx context.Context, tasks []uint64) (done bool, err error
 // If those outputs are there, it refuses now what would fail the task then.
 func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warnings []string, err error) {
 	spec := t.info.GetSpec()
+	further, err := svc.nameSeconds(ctx, t)
+	if err != nil {
+		return nil, err
+	}
 	done, err := t.await(ctx, spec.GetInputTasks())
 	if err = cmp.Or(err, split.CheckBracesEarly(spec)); err != nil {
 		return nil, err
 	}
 	if done {
-		trial := &draft{info: &queue.Info{Spec: proto.CloneOf(spec)}, r: t.r, enter: t.enter}
+		trial := &draft{info: &queue.Info{Spec: proto.CloneOf(spec)}, r: t.r, enter: t.enter, seconds: t.seconds}
+		if t.leave != nil { // its turn does for both
+			trial.leave = func() {}
+		}
 		defer trial.close()
 		if _, err := svc.rehearseSplit(ctx, trial, func(plan *queue.Plan) error { risk.add(plan); return nil }); err != nil {
 			return nil, err
@@ -65,6 +72,14 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 	t.info.Unplanned, t.info.StrictPlan, t.info.Sources = true, true, spec.GetInputTasks()
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return nil, err
+	}
+	if len(spec.SecondInputs()) > 0 {
+		if err := t.readDatasets(further); err != nil {
+			return nil, err
+		}
+	}
+	if split.Seeded(spec, nil) { // unless the outputs have such a label
+		t.info.Seeds = newSeeds()
 	}
 	return warnings, t.add(&queue.Plan{})
 }
@@ -90,7 +105,7 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	} else if !done {
 		return nil, record.Refuse(record.ErrTooEarly, "its jobs cannot be known until its --input-task is done")
 	}
-	sources, err := t.readSources()
+	sources, err := t.readSources(spec.GetInputTasks())
 	if err != nil {
 		return nil, err
 	}
@@ -104,6 +119,7 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	for i, f := range files {
 		f.Id = uint64(i)
 	}
+	t.seconds.among(files)
 	return files, t.splitSources(sources, untilDone(ctx, emit))
 }
 
@@ -111,17 +127,19 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 // It means what it meant then.
 func (t *draft) lenient() bool { return t.info.GetUnplanned() && !t.info.GetStrictPlan() }
 
-// readSources reads the results of the draft's input tasks.
-func (t *draft) readSources() (sources []*results, _ error) {
-	const many = 10_000
+// manySources is how many jobs or files may be read without a turn to be large.
+const manySources = 10_000
+
+// readSources reads the results of some tasks for the draft.
+func (t *draft) readSources(tasks []uint64) (sources []*results, _ error) {
 	jobs := uint32(0)
-	for _, task := range t.info.GetSpec().GetInputTasks() {
+	for _, task := range tasks {
 		chain, err := queue.ReadChain(t.r, task)
 		if err != nil {
 			return nil, err
 		}
 		jobs += chain[len(chain)-1].Info.GetSpan() + chain[0].Info.GetSpan()
-		if jobs > many {
+		if jobs > manySources {
 			if err := t.awaitLargeTurn(); err != nil {
 				return nil, err
 			}
@@ -237,6 +255,7 @@ func gatherSet(sources []*results) (split.Set, error) {
 		Name    string            `json:"name"`
 		Dataset string            `json:"dataset"`
 		Labels  map[string]string `json:"labels"`
+		Meta    map[string]string `json:"meta,omitempty"`
 	}
 	var outputs []*output
 	var inputs []described
@@ -249,10 +268,11 @@ func gatherSet(sources []*results) (split.Set, error) {
 				common.Dataset = ""
 			}
 			maps.DeleteFunc(common.GetLabels(), func(name, value string) bool { return v.GetLabels()[name] != value })
+			common.Meta = split.Agreed(common.GetMeta(), v.GetMeta())
 			labels := map[string]string{}
 			maps.Copy(labels, v.GetLabels())
 			for _, f := range o.files[:min(len(o.files), max(split.MaxJobInputs-len(inputs), 0))] {
-				inputs = append(inputs, described{source.task, o.job, f.GetPath(), v.GetDataset(), labels})
+				inputs = append(inputs, described{source.task, o.job, f.GetPath(), v.GetDataset(), labels, v.GetMeta()})
 			}
 		}
 	}

@@ -15,7 +15,7 @@ import (
 func TestATaskIsNotSplitFurtherOnceItsSenderHasGone(t *testing.T) {
 	ctx, hangUp := context.WithCancel(t.Context())
 	spec, jobs := &api.TaskSpec{Count: 1000, Program: &api.Program{Command: []string{"true"}}}, 0
-	err := splitTask(ctx, spec, &draft{info: &queue.Info{Spec: spec}}, func(*queue.Plan) error {
+	err := new(Service).splitTask(ctx, spec, &draft{info: &queue.Info{Spec: spec}}, func(*queue.Plan) error {
 		jobs++
 		hangUp()
 		return nil

@@ -151,9 +151,11 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		var err error
 		if len(frozen.GetInputTasks()) > 0 {
 			warmth.Live = nil
-			outputs, err = svc.rehearseSplit(ctx, t, emit)
+			if _, err = svc.nameSeconds(ctx, t); err == nil {
+				outputs, err = svc.rehearseSplit(ctx, t, emit)
+			}
 		} else {
-			err = splitTask(ctx, req.GetSpec(), t, emit)
+			err = svc.splitTask(ctx, req.GetSpec(), t, emit)
 		}
 		if err != nil {
 			return nil, err
@@ -172,7 +174,9 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		if _, _, err := svc.Queue.Room(info.GetUser(), resp.GetJobs(), svc.settings()); err != nil {
 			resp.Warnings = append(resp.Warnings, "it would be refused now: "+err.Error())
 		}
-		resp.First, err = describeFirst(r, info, first, outputs)
+		if resp.First, err = describeFirst(r, info, first, outputs); err == nil {
+			t.seconds.describe(resp.GetFirst())
+		}
 		return resp, err
 	})
 }

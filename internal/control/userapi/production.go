@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,6 +98,11 @@ func (p *production) begin(ctx context.Context, r pebble.Reader) (tasks []uint64
 			return nil, invalid("%s is not made of tasks' outputs, so it cannot be extended with them", p.base.Ref())
 		}
 	}
+	for _, key := range slices.Sorted(maps.Keys(p.base.GetDataset().GetMeta())) {
+		if _, given := p.req.GetMeta()[key]; !given { // a sum of weights would go stale
+			return nil, invalid("%s has --meta %s, which more files may change: give it again", p.base.Ref(), key)
+		}
+	}
 	for _, source := range p.base.GetSeal().Sources() {
 		tasks = append(tasks, source.GetTask())
 	}
@@ -163,7 +169,7 @@ func (p *production) inherit(r pebble.Reader) error {
 }
 
 func (p *production) variant(v *catalog.Variant) uint32 {
-	return uint32(p.variants.Of(&queue.Plan{Dataset: v.GetDataset(), Labels: v.GetLabels()}))
+	return uint32(p.variants.Of(&queue.Plan{Dataset: v.GetDataset(), Labels: v.GetLabels(), Meta: v.GetMeta()}))
 }
 
 // checkOverlap refuses a new task that has read a file which another source has read with the same labels: its events would count twice.

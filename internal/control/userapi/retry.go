@@ -190,6 +190,8 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	if len(v.Info.GetAwaits()) > 0 { // it never started
 		p.info.Awaits, p.info.Unplanned, p.info.StrictPlan = v.Info.GetAwaits(), v.Info.GetUnplanned(), v.Info.GetStrictPlan()
 	}
+	p.info.With, p.info.Friends = v.Info.GetWith(), v.Info.GetFriends()
+	p.info.Seeds, p.info.SeedsPerJob = v.Info.GetSeeds(), v.Info.GetSeedsPerJob()
 	if v.Info.GetUnplanned() {
 		return p.add(&queue.Plan{})
 	}

@@ -27,19 +27,19 @@ func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory
 		}
 	}
 	pages := t.pager.Take()
-	task := reuse.Task{Info: t.info, Again: t.info.GetRetryOf() != 0 && !t.info.GetUnplanned()}
+	task := reuse.Task{Info: t.info, Again: t.info.GetRetryOf() != 0 && !t.info.GetUnplanned() && t.replan == nil}
 	task.Plans = func(fn func(*queue.Plan) error) error {
 		return queue.EachPlan(pages, t.info.GetSpan(), func(plan *queue.Plan) error {
 			if t.seal.Lacks(plan.GetJob()) {
 				return nil
 			}
-			return fn(plan)
+			return cmp.Or(t.info.Unshare(plan), fn(plan))
 		})
 	}
 	t.reusable, err = reuse.Plan(ctx, r, d.GetRevoked(), task, func(plan *queue.Plan) error {
-		return cmp.Or(split.CheckRepeats(t.info.GetSpec(), plan), t.pager.Add(plan))
+		return cmp.Or(split.CheckRepeats(t.info.GetSpec(), plan), t.store(plan))
 	})
-	if t.info.GetUnplanned() {
+	if t.info.GetUnplanned() || len(t.info.GetAwaits()) > 0 && len(split.SecondTasks(t.info.GetSpec())) > 0 {
 		t.reusable = nil
 	}
 	return err

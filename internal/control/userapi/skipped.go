@@ -49,7 +49,7 @@ func nameLeftOut(r pebble.Reader, job *queue.Job, o *api.Omission) error {
 		if err != nil {
 			return err
 		}
-		o.Inputs = append(o.Inputs, inputName(f))
+		o.Inputs = append(o.Inputs, f.Shown())
 	}
 	return nil
 }

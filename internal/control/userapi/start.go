@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
@@ -84,8 +85,11 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 	var sources []*results
 	ready, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (ready bool, err error) {
 		t.r = r
-		if ready, err = t.resume(task); !ready || err != nil || !t.info.GetUnplanned() {
+		if ready, err = t.resume(task); !ready || err != nil {
 			return ready, err
+		}
+		if err := svc.startSeconds(ctx, task, t); err != nil || !t.info.GetUnplanned() {
+			return true, err
 		}
 		if t.info.GetMerges() != "" {
 			if err := t.takeMergeFiles(task); err != nil {
@@ -93,18 +97,22 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 			}
 			return true, svc.planTree(ctx, t)
 		}
-		sources, err = t.readSources()
+		sources, err = t.readSources(t.info.GetSpec().GetInputTasks())
 		return true, err
 	})
 	if err == nil && sources != nil {
 		err = svc.splitOutputs(ctx, t, sources)
+	}
+	if err == nil && (sources != nil || t.replan != nil) {
+		err = svc.replanReuse(ctx, t)
 	}
 	if err == nil && ready && t.info.GetUnplanned() {
 		t.maxQueued, t.maxQueuedPerUser, err = svc.Queue.RoomToStart(t.info.GetUser(), t.info.GetTotal(), svc.settings())
 	}
 	switch {
 	case ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull):
-		_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: &queue.Start{Task: task, Failure: err.Error()}}})
+		failure := &queue.Start{Task: task, Failure: err.Error(), FailsAll: !t.info.GetUnplanned() && t.info.GivesMore()}
+		_, err = svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: failure}})
 		return err
 	case !ready || err != nil:
 		return err
@@ -149,6 +157,17 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 	if err != nil {
 		return err
 	}
+	if err := svc.register(ctx, files); err != nil {
+		return err
+	}
+	t.seconds.among(files)
+	err = t.splitSources(sources, t.add)
+	t.info.MaySkip = queue.Allowance(spec, t.steps)
+	return err
+}
+
+// register gives outputs their ids.
+func (svc *Service) register(ctx context.Context, files []*api.File) error {
 	for page := range slices.Chunk(files, catalog.PageSize) {
 		result, err := svc.front.Propose(ctx, &queue.Command{Kind: &queue.Command_Register{Register: &queue.Register{Files: page}}})
 		if err != nil {
@@ -158,20 +177,15 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 			page[i].Id = id
 		}
 	}
-	err = t.splitSources(sources, t.add)
-	t.info.MaySkip = queue.Allowance(spec, t.steps)
-	if err != nil {
-		return err
-	}
-	return svc.replanReuse(ctx, t)
+	return nil
 }
 
 func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
-	for pages, first := t.pager.Take(), true; first || len(pages) > 0; first = false {
+	for pages, first := t.replan.Regroup(t.pager.Take()), true; first || len(pages) > 0; first = false {
 		c := &queue.Start{Task: task, First: first, MaxQueued: t.maxQueued, MaxQueuedPerUser: t.maxQueuedPerUser}
 		c.Pages, pages = nextChunk(pages)
 		if len(pages) == 0 {
-			c.Seal, c.Inherited = &t.seal, t.inherited
+			c.Seal, c.Inherited, c.With = &t.seal, t.inherited, t.info.GetWith()
 		}
 		if len(pages) == 0 && t.info.GetUnplanned() {
 			c.Info, c.NewBundle, t.info.Unplanned = t.info, t.info.GetFilesSince() > 0, false

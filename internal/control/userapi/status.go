@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +15,7 @@ import (
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -249,7 +249,7 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 	out := &api.Job{
 		Job: number, State: job.State, Reason: job.Reason, Attempts: attempts, Removed: job.History.GetRemoved(),
 		Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Args: plan.GetArgs(), Intermediate: plan.GetIntermediate(),
-		Skipped: job.History.GetSkipped(),
+		Skipped: job.History.GetSkipped(), Meta: plan.GetMeta(),
 	}
 	for _, o := range out.GetSkipped() {
 		o.Task, o.Job = chain[0].ID, &number
@@ -264,17 +264,9 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 		if err != nil {
 			return nil, err
 		}
-		out.Inputs = append(out.Inputs, inputName(f))
+		out.Inputs = append(out.Inputs, f.Shown())
 	}
 	return out, nil
-}
-
-// inputName is a file's path, after the job that wrote it if it is an output.
-func inputName(f *api.File) string {
-	if parts := strings.Split(f.GetObject(), "/"); parts[0] == "task" {
-		return parts[1] + "." + parts[2] + "/" + f.GetPath()
-	}
-	return f.GetPath()
 }
 
 // Rehearse implements api.TasksHandler.
@@ -291,7 +283,8 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 		if err != nil {
 			return nil, err
 		}
-		if job.Task.Info.GetUnplanned() || len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
+		awaited := len(job.Task.Info.GetAwaits()) > 0 && len(split.SecondTasks(job.Task.Info.GetSpec())) > 0
+		if job.Task.Info.GetUnplanned() || awaited || len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
 			return nil, record.Refuse(record.ErrTooEarly, "job %d.%d has no inputs yet: they are the outputs of other jobs", req.GetTask(), req.GetJob())
 		}
 		// A group that may see the task need not be one that may read the dataset.
@@ -306,6 +299,9 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 				return nil, err
 			}
 		}
+		if err := checkSecondsReader(ctx, r, job.Task.Info.GetSpec()); err != nil {
+			return nil, err
+		}
 		if ref := job.Task.Info.GetSpec().GetSoftware(); ref != "" {
 			if _, err := findSoftware(ctx, r, ref); err != nil {
 				return nil, err
@@ -316,7 +312,7 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 		if err != nil {
 			return nil, err
 		}
-		files := slices.Clone(b.GetInputs())
+		files := b.Data()
 		for _, tree := range []*api.Input{b.GetBundle(), b.GetImage(), b.GetSoftware().GetTree()} {
 			files = append(append(files, tree), tree.GetPacks()...)
 		}

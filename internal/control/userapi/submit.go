@@ -60,6 +60,9 @@ type draft struct {
 	steps     uint64 // counted only if a share of them may fail
 	reusable  *api.Reusable
 	partial   bool // some outputs of its sources have been removed
+	values    values
+	seconds   *seconds      // nil if it has none, or they are not there yet
+	replan    *queue.Replan // set if its plans replace those that it was submitted with
 
 	maxQueued, maxQueuedPerUser uint64 // the limits under which it is logged, or starts
 }
@@ -108,6 +111,14 @@ func (t *draft) add(plan *queue.Plan) error {
 			return err
 		}
 	}
+	return t.store(plan)
+}
+
+func (t *draft) store(plan *queue.Plan) error {
+	plan, err := t.values.add(t.info, plan)
+	if err != nil {
+		return err
+	}
 	return t.pager.Add(plan)
 }
 
@@ -142,8 +153,8 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, room 
 		}
 		t.info.WantsGpus = t.info.GetWantsGpus() || t.info.GetSpec().GetNeeds().WantsGPUs()
 		t.info.Sampled = t.info.GetSpec().GetProgram().GetSample() != 0
-		// An older leader would run its jobs without GPUs, and take a sample for all.
-		if (t.info.GetWantsGpus() || t.info.GetSampled()) && !svc.Known(queue.Nights) {
+		// An older leader would run its jobs without GPUs or second inputs, and take a sample for all.
+		if (t.info.GetWantsGpus() || t.info.GetSampled() || t.info.GivesMore()) && !svc.Known(queue.Nights) {
 			return earlier, frontend.ErrUpgrading
 		}
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
@@ -226,7 +237,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 		if len(spec.GetInputTasks()) > 0 {
 			warnings, err = svc.deferSplit(ctx, t, risk)
 		} else {
-			err = splitTask(ctx, spec, t, func(plan *queue.Plan) error {
+			err = svc.splitTask(ctx, spec, t, func(plan *queue.Plan) error {
 				risk.add(plan)
 				return t.add(plan)
 			})
@@ -243,7 +254,11 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 }
 
 // splitTask freezes a spec's datasets into the draft, and calls emit with each job.
-func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) error {
+func (svc *Service) splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) error {
+	further, err := svc.nameSeconds(ctx, t)
+	if err != nil {
+		return err
+	}
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return err
 	}
@@ -251,11 +266,26 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if err != nil {
 		return err
 	}
-	info := t.info
-	info.Spec.Datasets = nil
-	var sources []uint64
+	t.info.Spec.Datasets = nil
 	for _, h := range sets {
-		info.Spec.Datasets = append(info.Spec.Datasets, h.Ref())
+		t.info.Spec.Datasets = append(t.info.Spec.Datasets, h.Ref())
+	}
+	if err := t.readDatasets(append(sets, further...)); err != nil {
+		return err
+	}
+	return t.split(spec, in, untilDone(ctx, emit))
+}
+
+// readDatasets notes where some datasets come from, after the tasks that the spec names, so that none is removed under the draft.
+func (t *draft) readDatasets(sets []*catalog.Header) (err error) {
+	info := t.info
+	sources := slices.Clone(info.GetSpec().GetInputTasks())
+	for _, task := range split.SecondTasks(info.GetSpec()) {
+		if !slices.Contains(sources, task) {
+			sources = append(sources, task)
+		}
+	}
+	for _, h := range sets {
 		for _, source := range h.GetSeal().Sources() {
 			if !slices.Contains(sources, source.GetTask()) {
 				sources = append(sources, source.GetTask())
@@ -268,10 +298,8 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if err := t.readFrom(sources...); err != nil {
 		return err
 	}
-	if t.inherited, err = datasetLineage(t.r, sets...); err != nil {
-		return err
-	}
-	return t.split(spec, in, untilDone(ctx, emit))
+	t.inherited, err = datasetLineage(t.r, sets...)
+	return err
 }
 
 // untilDone stops a split, which may take minutes, when nobody waits for it any more.
@@ -286,7 +314,12 @@ func untilDone(ctx context.Context, emit func(*queue.Plan) error) func(*queue.Pl
 
 func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
 	in.BracesAreText = t.lenient()
-	t.info.Trial, err = split.Jobs(spec, in, emit)
+	t.info.Trial, err = split.Jobs(spec, in, func(plan *queue.Plan) error {
+		if err := cmp.Or(t.seed(plan), t.seconds.pair(plan)); err != nil {
+			return err
+		}
+		return emit(plan)
+	})
 	if t.info.GetTrial() == "" {
 		t.info.Spec.MaxJobs = 0
 	}

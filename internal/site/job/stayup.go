@@ -24,7 +24,7 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 		slice, _ = a.plan.SliceOf(step)
 	}
 	if i, _ := a.plan.Inputs(step); a.plan.Listed.PerInput {
-		input = a.inputs.Name(i)
+		input = a.inputs.Name(i * a.plan.Width())
 	}
 	lines := append([]string{fmt.Sprint(a.b.GetId().GetJob(), slice, first, last) + " " + input},
 		a.plan.Told(step, a.inputs.Name, a.plan.Own(step, a.counted, a.friends.trees))...)

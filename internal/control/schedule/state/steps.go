@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"slices"
 
@@ -45,10 +46,29 @@ func (j *Job) BytesOf(first, end uint32) (bytes float64) {
 	if len(j.Inputs) == 0 {
 		return float64(end - first)
 	}
-	for _, in := range j.Inputs {
+	return overlap(j.Inputs, first, end)
+}
+
+func overlap(inputs []Input, first, end uint32) (bytes float64) {
+	for _, in := range inputs {
 		bytes += in.Overlap(first, end)
 	}
 	return bytes
+}
+
+// byStep yields the runs of inputs that the same steps read.
+func byStep(inputs []Input) iter.Seq[[]Input] {
+	return func(yield func([]Input) bool) {
+		for from, to := 0, 1; from < len(inputs); to++ {
+			if to < len(inputs) && inputs[to].End == inputs[from].End {
+				continue
+			}
+			if !yield(inputs[from:to]) {
+				return
+			}
+			from = to
+		}
+	}
 }
 
 // Part is the share of j's run time that the steps from first up to end are expected to take.
@@ -56,16 +76,30 @@ func (j *Job) Part(first, end uint32) float64 {
 	return j.BytesOf(first, end) / max(j.BytesOf(j.Next, j.End), 1e-9)
 }
 
+// apart divides j's inputs into those of only some of the job's steps, which are in step order, and those after them that every step reads.
+func (j *Job) apart() (own, common []Input) {
+	n := len(j.Inputs)
+	if n == 0 || j.Inputs[0].End-j.Inputs[0].First >= j.All {
+		return j.Inputs, nil
+	}
+	for j.Inputs[n-1].End-j.Inputs[n-1].First >= j.All {
+		n--
+	}
+	return j.Inputs[:n], j.Inputs[n:]
+}
+
 // LongestStep is the share of j's run time that the longest of its steps is expected to take.
 func (j *Job) LongestStep() float64 {
-	if n := len(j.Inputs); n == 0 || !j.Sparse && j.Inputs[0].End == j.Inputs[n-1].End { // all its steps are alike
+	own, common := j.apart()
+	if n := len(own); n == 0 || !j.Sparse && own[0].End == own[n-1].End { // all its steps are alike
 		return 1 / float64(max(j.End-j.Next, 1))
 	}
 	var most float64
-	for _, in := range j.Inputs {
-		first := max(in.First, j.Next)
-		most = max(most, in.Overlap(first, first+1))
+	for group := range byStep(own) {
+		first := max(group[0].First, j.Next)
+		most = max(most, overlap(group, first, first+1))
 	}
+	most += overlap(common, j.Next, j.Next+1)
 	return most / max(j.BytesOf(j.Next, j.End), 1e-9)
 }
 
@@ -77,13 +111,17 @@ func (j *Job) CutAfter(first uint32, part float64) uint32 {
 	first = max(first, j.Next)
 	want, stride := part*j.BytesOf(j.Next, j.End), j.Stride()
 	at := first + uint32(min(math.Round(want), float64(j.End)))
-	switch n := len(j.Inputs); {
-	case n > 0 && !j.Sparse && j.Inputs[0].End == j.Inputs[n-1].End: // all its steps are alike
+	own, common := j.apart()
+	switch n := len(own); {
+	case n > 0 && !j.Sparse && own[0].End == own[n-1].End: // all its steps are alike
 		at = first + uint32(math.Round(min(part, 1)*float64(j.End-j.Next)))
 	case n > 0:
 		at = j.End
-		for _, in := range j.Inputs {
-			bytes, from := in.Overlap(first, j.End), max(first, in.First)
+		perStep := overlap(common, 0, 1)
+		for group := range byStep(own) {
+			in := group[0]
+			from := max(first, in.First)
+			bytes := overlap(group, first, j.End) + perStep*float64(max(min(in.End, j.End), from)-from)
 			if want < bytes {
 				at = from + uint32(math.Round(want/bytes*float64(min(in.End, j.End)-from)))
 				break
@@ -115,9 +153,15 @@ func (j *Job) cutSparse(first, at uint32) uint32 {
 // HeldRun returns the first run of j's steps that r holds the inputs of, and that may be cut out. It is empty if there is none.
 func (j *Job) HeldRun(r *Region) (first, end uint32) {
 	stride := j.Stride()
-	for at := 0; at < len(j.Inputs); at++ {
+	own, common := j.apart()
+	for _, in := range common {
+		if !in.File.HeldIn(r, j.Columns) {
+			return 0, 0
+		}
+	}
+	for at := 0; at < len(own); at++ {
 		from := at
-		for at < len(j.Inputs) && j.Inputs[at].File.HeldIn(r, j.Columns) {
+		for at < len(own) && own[at].File.HeldIn(r, j.Columns) {
 			at++
 		}
 		if at == from {
@@ -125,14 +169,14 @@ func (j *Job) HeldRun(r *Region) (first, end uint32) {
 		}
 		first, end = j.ID.Piece, j.End
 		if from > 0 {
-			before := j.Inputs[from-1]
+			before := own[from-1]
 			first = max(before.End, j.CutFrom)
 			if before.End-before.First < stride {
 				first = (first + stride - 1) / stride * stride
 			}
 		}
-		if at < len(j.Inputs) {
-			after := j.Inputs[at]
+		if at < len(own) {
+			after := own[at]
 			end = after.First
 			if after.End-after.First < stride {
 				end = end / stride * stride

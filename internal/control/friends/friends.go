@@ -1,0 +1,161 @@
+// Package friends finds the one file that pairs with each input. It never goes by order, which one missing file would shift.
+package friends
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+)
+
+// A Candidate is a file that may be an input's friend.
+type Candidate struct {
+	File *api.File
+	// The rest is for an output of a job.
+	From   *api.File // the one input that it was made from, if that is known
+	Doubt  string    // or else why not
+	Labels map[string]string
+
+	pairedWith *api.File
+}
+
+// A Set is the files of one --friend.
+type Set struct {
+	byKey map[key][]*Candidate
+	doubt string
+	named bool
+	known func(path string) bool
+}
+
+// A key is a way to a candidate. It has one of these.
+type key struct {
+	madeFrom identity
+	run      identity
+	name     string
+	stem     string
+}
+
+// identity tells files apart even before outputs have their ids.
+type identity struct {
+	id           uint64
+	object, path string
+}
+
+func identify(f *api.File) identity {
+	if f.GetObject() != "" {
+		return identity{object: f.GetObject(), path: f.GetPath()}
+	}
+	return identity{id: f.GetId()}
+}
+
+// runOf is the same for the outputs that one run of a program left in one folder.
+func runOf(f *api.File) identity { return identity{object: f.GetObject(), path: path.Dir(f.GetPath())} }
+
+// Outputs pairs each with the input that it was made from, or else with an input that was made beside it.
+func Outputs(outputs []*Candidate) *Set {
+	s := &Set{byKey: map[key][]*Candidate{}}
+	for _, c := range outputs {
+		s.add(key{run: runOf(c.File)}, c)
+		if c.From != nil {
+			s.add(key{madeFrom: identify(c.From)}, c)
+		} else if s.doubt == "" {
+			s.doubt = c.Doubt
+		}
+	}
+	return s
+}
+
+// Named pairs files by their paths below the folder that they are all in, which an input's path must end with.
+// They may have an ending in common, such as _scores.root, where the inputs have an extension. known tells the paths of the archive.
+func Named(files []*Candidate, known func(path string) bool) *Set {
+	s := &Set{byKey: map[key][]*Candidate{}, named: true, known: known}
+	top, ending := path.Split(files[0].File.GetPath())
+	for _, c := range files {
+		for !strings.HasPrefix(c.File.GetPath(), top) {
+			top, _ = path.Split(strings.TrimSuffix(top, "/"))
+		}
+		for !strings.HasSuffix(c.File.GetPath(), ending) {
+			ending = ending[1:]
+		}
+	}
+	for _, c := range files {
+		name := c.File.GetPath()[len(top):]
+		s.add(key{name: name}, c)
+		for i := range ending {
+			// A number may be all that tells the friend of a_2.root from that of a.root.
+			if tail := ending[i:]; strings.ContainsAny(tail[:1], "._-") && !strings.ContainsAny(tail[1:min(2, len(tail))], "0123456789") {
+				s.add(key{stem: strings.TrimSuffix(name, tail)}, c)
+			}
+		}
+	}
+	return s
+}
+
+func (s *Set) add(k key, c *Candidate) { s.byKey[k] = append(s.byKey[k], c) }
+
+// keys lists the ways to an input's friend, the surest first.
+func (s *Set) keys(input *api.File) (keys []key) {
+	if !s.named {
+		return []key{{madeFrom: identify(input)}, {run: runOf(input)}}
+	}
+	for rest, more := input.GetPath(), true; more; _, rest, more = strings.Cut(rest, "/") {
+		keys = append(keys, key{name: rest}, key{stem: strings.TrimSuffix(rest, path.Ext(rest))})
+	}
+	return keys
+}
+
+// Pair returns the friend of an input of a job that has some labels. It fails if there is none, if there are several,
+// or if another input has had the same.
+func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error) {
+	for _, k := range s.keys(input) {
+		fit := slices.DeleteFunc(slices.Clone(s.byKey[k]), func(c *Candidate) bool {
+			return !s.named && identify(c.File) == identify(input) || differ(c.Labels, labels)
+		})
+		switch {
+		case len(fit) == 0:
+			continue
+		case len(fit) > 1:
+			return nil, fmt.Errorf("%s pairs with both %s and %s: choose with a pattern, as in NAME=task:17:scores.root, or give the jobs the same labels",
+				input.Shown(), fit[0].File.Shown(), fit[1].File.Shown())
+		case fit[0].pairedWith != nil && identify(fit[0].pairedWith) != identify(input):
+			return nil, fmt.Errorf("%s would pair with both %s and %s, so one of them has no friend of its own", fit[0].File.Shown(), fit[0].pairedWith.Shown(), input.Shown())
+		}
+		if rival := s.rival(input, fit[0].File); rival != "" {
+			return nil, fmt.Errorf("%s has no friend: by its folder, %s is that of %s", input.Shown(), fit[0].File.Shown(), rival)
+		}
+		fit[0].pairedWith = input
+		return fit[0].File, nil
+	}
+	switch {
+	case s.named:
+		return nil, fmt.Errorf("no file pairs with %s: a friend has its input's name, and any folders that tell the friends apart are named as the inputs' are", input.Shown())
+	case s.doubt != "":
+		return nil, fmt.Errorf("no output is known to be made from %s: %s", input.Shown(), s.doubt)
+	}
+	return nil, fmt.Errorf("no output was made from %s", input.Shown())
+}
+
+// rival returns a file of the archive whose path is more like a friend's than the input's is. Where all friends are
+// in scores/ttbar, that keeps them from data/wjets, whose files may have the same names and entries as those of data/ttbar.
+func (s *Set) rival(input, friend *api.File) string {
+	ours, theirs := strings.Split(input.GetPath(), "/"), strings.Split(friend.GetPath(), "/")
+	for i, k := len(ours)-2, len(theirs)-2; s.named && i >= 0 && k >= 0; i, k = i-1, k-1 {
+		other := slices.Clone(ours)
+		other[i] = theirs[k]
+		if name := path.Join(other...); ours[i] != theirs[k] && (name != friend.GetPath() || friend.GetObject() != "") && s.known(name) {
+			return name
+		}
+	}
+	return ""
+}
+
+func differ(a, b map[string]string) bool {
+	for name, value := range a {
+		if other, has := b[name]; has && other != value {
+			return true
+		}
+	}
+	return false
+}
