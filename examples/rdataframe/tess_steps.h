@@ -41,7 +41,8 @@ public:
          return !std::exchange(fBegun, true);
       std::cout.flush();
       std::fflush(nullptr);
-      fAsk << std::endl;
+      const char *names = std::getenv("TESS_VALUES") ? std::getenv("TESS_VALUES") : "";
+      fAsk << names << std::endl;
       std::string line, job;
       if (!std::getline(fAnswers, line))
          return false;
@@ -50,6 +51,9 @@ public:
       for (auto *field : {&job, &step["{slice}"], &step["{first}"], &step["{last}"]})
          std::getline(fields, *field, ' ');
       std::getline(fields, step["{input}"]);
+      std::istringstream more(names);
+      for (std::string name; more >> name;)
+         std::getline(fAnswers, step["{" + name + "}"]);
       setenv("TESS_JOB", job.c_str(), 1);
       for (std::size_t i = 0; i < fWords.size(); i++)
          args[i] = Fill(fWords[i], step);

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 import uproot
 
-from tess import parcel, source, worker
+from tess import parcel, reading, source
 
 
 @pytest.fixture
@@ -19,7 +19,7 @@ def read(tmp_path, monkeypatch):
         file.mktree("Events", dict.fromkeys(columns, "int64")).extend(columns)
 
     def read(columns, first, last):
-        reader = worker._Reader(parcel.Reading("Events", columns, 4))
+        reader = reading.Reader(parcel.Reading("Events", columns, 4))
         return [(len(events), events.fields) for events in reader.chunks(str(tmp_path / "a.root"), first, last)]
 
     return read

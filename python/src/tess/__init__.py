@@ -6,6 +6,7 @@
 The package drives the `tess` command, and finds the grid as that does.
 """
 
+from tess.chunk import Chunk
 from tess.command import Error, Unavailable, UsageError
 from tess.executor import Executor
 from tess.mapping import MapTask, Partial, Unchecked, map
@@ -13,6 +14,7 @@ from tess.protocol import steps
 from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
 
 __all__ = [
+    "Chunk",
     "Error",
     "Executor",
     "MapTask",

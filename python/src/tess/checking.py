@@ -4,6 +4,7 @@ An answer that differs is refused. One that agrees may hide a difference that on
 inside own functions are compared too. Those may differ for the machine's reasons, so a fresh process here decides.
 """
 
+import copy
 import os
 import pickle
 import random
@@ -16,11 +17,13 @@ import time
 import zlib
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from dataclasses import asdict
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Any
 
-from tess import comparing, forks, ledger, parcel, places, results, witness
+from tess import chunk, comparing, forks, ledger, parcel, places, results, witness
+from tess.command import Error
 from tess.comparing import Flat
 from tess.sending import Sent
 from tess.witness import Evidence, Probes, Watcher, Witness
@@ -37,7 +40,8 @@ _STARTING = re.compile(r"PATH|HOME|TMPDIR|LANG|(LC_|LD_|PYTHON|CONDA|ROOT|CLING|
 def repeat(work: parcel.Work, classes: dict[str, type], seen: Witness, watcher: Watcher) -> tuple[Flat, Probes]:
     events = pickle.loads(zlib.decompress(seen.events))
     witness.randomness(seen.randomness)
-    answer, _, probes = watcher.call(lambda: work.call(events), afresh=True)
+    part = chunk.Chunk(**copy.deepcopy(seen.chunk))
+    answer, _, probes = watcher.call(lambda: work.call(events, part), afresh=True)
     return comparing.flatten(results.Reader(results.dumps(answer), classes).load()), probes
 
 
@@ -78,14 +82,19 @@ class Caller:
         known = (*self._names, ".", "..")
         return next((p for p in ledger.unseen(lacks) if os.path.relpath(p, self._working).split("/")[0] in known), None)
 
-    def verdict(self, evidence: Evidence) -> tuple[str, str]:
+    def verdict(self, task: int, evidence: Evidence) -> tuple[str, str]:
         """Return why the result may be wrong, or else why that cannot be told, or neither."""
         with self._lock:
             if self.fork:
                 seconds = 15 + 5 * sum(seen.seconds for seen in evidence.witnesses)
                 try:
-                    asked = evidence.witnesses, seconds, self.unseen(evidence.import_lacks)
-                    self._verdict = forks.ask(self.fork, asked, (5 * seconds + 30) * (len(evidence.witnesses) + 1)), ""
+                    with tempfile.TemporaryDirectory() as folder:
+                        parts = chunk.at_home([chunk.Chunk(**seen.chunk) for seen in evidence.witnesses], task, folder)
+                        here = [w._replace(chunk=asdict(c)) for w, c in zip(evidence.witnesses, parts, strict=True)]
+                        asked = here, seconds, self.unseen(evidence.import_lacks)
+                        self._verdict = forks.ask(self.fork, asked, (5 * seconds + 30) * (len(here) + 1)), ""
+                except Error as error:
+                    self._verdict = "", f"its second inputs could not be fetched: {error}"
                 except forks.Failed as error:
                     self._verdict = "", f"here the function {error}"
                 finally:

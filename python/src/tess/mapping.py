@@ -6,13 +6,13 @@ import sys
 import tempfile
 import time
 import warnings
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from numbers import Integral
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Generic, NamedTuple, TypeVar, Unpack, cast
 
-from tess import parcel
+from tess import chunk, parcel
 from tess.command import Error, UsageError, run
 from tess.task import Inputs, Needs, Options, Task, TaskFailed, flags, merge, submit
 
@@ -151,13 +151,15 @@ class MapTask(Task, Generic[T]):
                             f'with the id of the task that `tess status` lists as "merge of {self.id}"'
                         )
                     results[name] = value
+        if absent := ", ".join(sorted(evidence.optional - evidence.columns)):
+            warnings.warn(f"no file of task {self.id} has the optional {absent}", stacklevel=3)
         if not check:
             return results
         caller, doubt = _callers.get(self.id), f"the result of task {self.id} may be wrong, since"
         if lack := caller.unseen(evidence.lacks) if caller else next(unseen(evidence.lacks), None):
             raise TaskFailed(f"{doubt} the job cannot see {lack}, which it looked for and is here: put it in send=")
         gone = "only the session that called tess.map can compare it" * bool(evidence.witnesses)
-        wrong, gap = caller.verdict(evidence) if caller else ("", gone)
+        wrong, gap = caller.verdict(self.id, evidence) if caller else ("", gone)
         if wrong:
             raise TaskFailed(f"{doubt} {wrong}")
         if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
@@ -173,6 +175,12 @@ def _name(job: dict[str, Any]) -> str:
     return " ".join([job.get("dataset", ""), *labels]).strip()
 
 
+def _within(column: str, friends: Sequence[str]) -> str:
+    """Return a column's name in its own file."""
+    friend, _, rest = column.partition(".")
+    return rest if friend in friends else column
+
+
 def _hint(names: list[str] | None) -> str | None:
     """Return the value of --columns, or None if that cannot say them: the grid then learns them."""
     if names is None:
@@ -183,13 +191,14 @@ def _hint(names: list[str] | None) -> str | None:
 
 
 def map(
-    fn: Callable[[Any], T],
+    fn: Callable[..., T],
     dataset: str | Sequence[str] | None = None,
     tree: str = "Events",
     columns: str | Sequence[str] | None = None,
     reduce: Callable[[T, T], T] | None = None,
     software: str | None = None,
     *,
+    optional: str | Sequence[str] = (),
     setup: Callable[[], object] | None = None,
     check: bool = True,
     python: str | None = None,
@@ -200,19 +209,21 @@ def map(
 
     Args:
         fn: Gets an awkward array with a field for each column. It is sent with what it refers to, which
-            includes your own modules, but not installed ones.
+            includes your own modules, but not installed ones. A further parameter named `chunk` gets a tess.Chunk.
         dataset: One of ROOT files, or several. Or else give `input_task`.
         tree: The TTree or RNTuple in each file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
         reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. By default numbers,
             histograms and arrays of a fixed shape are added, mappings are added by key, and lists are joined.
         software: An environment from `tess software add`, with uproot and this version of Python.
+        optional: Further columns, which are read from the files that have them, as only simulation has genWeight.
         setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
         check: Have `result()` repeat a few ranges in a fork of this process, and refuse if a job's answer differs.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
         options: Those of `submit` that apply, such as `memory`, `after`, `reuse`, `sample` and `skip_failed`.
+            A friend named f is `events.f`, and its columns are asked for as "f.x".
     """
     from tess import checking, partial, sending
 
@@ -230,7 +241,15 @@ def map(
         if not isinstance(chunk_size, Integral) or isinstance(chunk_size, bool) or chunk_size < 1:
             raise UsageError(f'chunk_size must be 1 entry or more, or a size such as "20 MB", and is {chunk_size!r}')
         chunk_size = int(chunk_size)
-    work = parcel.Work(fn, reduce, setup, parcel.Reading(tree, names, chunk_size, starts_small), check)
+    if not all(isinstance(options.get(name, {}), Mapping) for name in ("with_", "friend")):
+        raise UsageError('with_ and friend take a dictionary, such as {"model": "DATASET"} or {"model": task}')
+    some, friends = (optional,) if isinstance(optional, str) else tuple(optional), tuple(options.get("friend", ()))
+    reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
+    work = parcel.Work(fn, reduce, setup, reading, check, chunk.is_wanted(fn))
+    if not work.takes_chunk and (options.get("each") or options.get("with_")):
+        raise UsageError("with each= or with_=, the function needs a parameter named chunk, as in fn(events, chunk)")
+    about = ["{tess.step}"] * bool(work.takes_chunk or friends)
+    about += [f"{name}={{{name}}}" for name in (*options.get("with_", ()), *friends)]
     python = python or ("python3" if software or "image" in options else os.path.abspath(sys.executable))
     join = [python, parcel.NAME, "reduce" if reduce else partial.ADDS, "{output}", "{parts}"]
     send = options.get("send") or []
@@ -244,7 +263,7 @@ def map(
         run("submit", "--dry-run", *flags(delivery), "--", "true")
     given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
-    given["columns"] = _hint(names)
+    given["columns"] = _hint(names and [_within(name, friends) for name in (*names, *some)])
     application, contents = parcel.write(work, sent, repeatable=bool(options.get("key") or options.get("reuse")))
     if setup:  # only now, since a job runs it on what was sent
         setup()
@@ -252,7 +271,9 @@ def map(
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, parcel.NAME).write_bytes(application)
         given["send"] = [Path(folder, parcel.NAME), *sent]
-        task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
+        task = submit(
+            [python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}", *about], **cast(Options, given)
+        )
     with sending.lock:
         if check:
             caller.leave_fork(work, application)

@@ -12,6 +12,7 @@ from importlib.util import MAGIC_NUMBER
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from tess.chunk import Chunk
 from tess.command import UsageError
 
 NAME = "tess-map.pyz"
@@ -35,6 +36,8 @@ class Reading(NamedTuple):
     columns: list[str] | None
     chunk_size: int | str
     starts_small: bool = False  # whether a process cuts an early range short, to send it home
+    optional: tuple[str, ...] = ()  # columns that a file may lack
+    friends: tuple[str, ...] = ()
 
 
 class Work(NamedTuple):
@@ -43,10 +46,11 @@ class Work(NamedTuple):
     setup: Callable[[], object] | None
     reading: Reading
     check: bool
+    takes_chunk: bool = False
 
-    def call(self, events: Any) -> Any:
+    def call(self, events: Any, chunk: Chunk) -> Any:
         """Jobs and witnesses both call the function through this."""
-        return self.fn(events)
+        return self.fn(events, chunk=chunk) if self.takes_chunk else self.fn(events)
 
 
 def pickled(value: object, send: list[str], has_setup: bool, repeatable: bool = False) -> Any:

@@ -23,10 +23,11 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
     if "TESS_ASK" not in os.environ:
         yield arguments
         return
+    names = os.environ.get("TESS_VALUES", "")
     with open(os.environ["TESS_ASK"], "wb", buffering=0) as ask, open(os.environ["TESS_STEP"], "rb") as answers:
         while True:
             _flush()
-            ask.write(b"\n")
+            ask.write(os.fsencode(names) + b"\n")
             waiting = select.poll()
             waiting.register(answers, select.POLLIN)
             waiting.poll()
@@ -36,13 +37,14 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
             if not line:
                 return
             step = dict(zip(["job", "slice", "first", "last", "input"], line.split(" ", 4), strict=True))
-            os.environ["TESS_JOB"] = step["job"]
+            os.environ["TESS_JOB"] = step.pop("job")
+            step |= {value: os.fsdecode(answers.readline()).removesuffix("\n") for value in names.split()}
             sys.argv[:] = [name, *(_fill(word, step) for word in arguments)]
             yield sys.argv[1:]
 
 
 def _fill(word: str, step: dict[str, str]) -> str:
-    return re.sub(r"\{(slice|first|last|input)\}", lambda match: step[match[1]], word)
+    return re.sub(r"\{([\w.]+)\}", lambda match: step.get(match[1], match[0]), word)
 
 
 def _flush() -> None:

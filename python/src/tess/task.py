@@ -57,6 +57,10 @@ class Task:
         """Return whether the task has stopped: it is done, has failed, or is cancelled or held."""
         return self.status()["state"] not in ("queued", "running")
 
+    def meta(self) -> dict[str, dict[str, str]]:
+        """Return the metadata of each of its datasets, once it has started."""
+        return {job.get("dataset", ""): job.get("meta", {}) for job in self.jobs()}
+
     def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
         """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
@@ -150,6 +154,9 @@ class Inputs(Needs, total=False):
     after: Task | int | Sequence[Task | int]
     input_task: Task | int
     glob: str
+    with_: Mapping[str, str | Task]
+    friend: Mapping[str, str | Task]
+    each: Mapping[str, Iterable[object]]
     gather: bool
     skip_failed: int | str
     no_hold: bool
@@ -163,7 +170,6 @@ class Options(Inputs, total=False):
     dataset: str | Sequence[str]
     software: str
     count: int
-    each: Mapping[str, Iterable[object]]
     output: str | Sequence[str]
     stream: bool | Literal["http", "root", "file"]
     whole_reads: bool
@@ -179,7 +185,7 @@ class Options(Inputs, total=False):
 
 def flags(options: Mapping[str, object]) -> Iterator[str]:
     for name, value in options.items():
-        flag = "--" + name.replace("_", "-")
+        flag = "--" + name.rstrip("_").replace("_", "-")
         if value is True:
             yield flag
         elif value is not None and value is not False:
@@ -194,6 +200,8 @@ def _texts(name: str, value: object) -> list[str]:
             return [os.fsdecode(value)]
         case Mapping() if name == "each":
             return [f"{label}={_sweep(label, values)}" for label, values in value.items()]
+        case Mapping() if name in ("with_", "friend"):
+            return [f"{key}={s if isinstance(s, str) else f'task:{_task(s).final_id}'}" for key, s in value.items()]
         case Mapping():
             return [f"{key}={text}" for key, text in value.items()]
         case Sequence() if name == "merge":

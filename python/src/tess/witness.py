@@ -35,6 +35,7 @@ class Witness(NamedTuple):
     seconds: float
     randomness: list[Any]
     machine: str
+    chunk: dict[str, Any]
 
 
 @dataclass
@@ -46,9 +47,11 @@ class Evidence:
     reached: set[int] = field(default_factory=set)
     witnesses: list[Witness] = field(default_factory=list)
     gaps: set[str] = field(default_factory=set)
+    optional: set[str] = field(default_factory=set)  # the optional columns,
+    columns: set[str] = field(default_factory=set)  # and those of them that some file had
 
     def add(self, other: "Evidence") -> None:
-        for name in ("lacks", "import_lacks", "reached", "gaps"):
+        for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns"):
             getattr(self, name).update(getattr(other, name))
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
         longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)

@@ -1,8 +1,7 @@
 """What the jobs of tess.map run. A step's output is a pickled list: its one result, or none if it had no entries."""
 
+import copy
 import functools
-import glob
-import itertools
 import linecache
 import os
 import pickle
@@ -13,17 +12,16 @@ import traceback
 import zlib
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
+from dataclasses import asdict, replace
 from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import adding, forks, parcel, receiving, results, witness
+from tess import adding, chunk, forks, parcel, reading, receiving, results, witness
 from tess.protocol import steps
 from tess.witness import Evidence
-
-_FIRST_CHUNK = "1 MB"
 
 
 def main() -> None:
@@ -99,12 +97,14 @@ class _Mapper:
         self._folder = Path.cwd()  # which the process leaves for the caller's
         self._got = _load()
         self._work: parcel.Work = self._got.value
-        self._reader = _Reader(self._work.reading)
+        self._reader = reading.Events(self._work.reading)
+        self._step, self._trees = chunk.Chunk(), dict[str, str]()
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
         self._longest, self._has_tried_shapes = 0, False
 
     def serve(self) -> None:
-        for _, output, url, first, last in steps():
+        for _, output, url, first, last, *more in steps():
+            self._step, self._trees = chunk.of_step(url, more)
             name, evidence = unquote(url.rpartition("/")[2]), Evidence()
             try:
                 _write(self._folder / output, self._got, self._answers(url, int(first), int(last), evidence), evidence)
@@ -113,106 +113,51 @@ class _Mapper:
                 raise
 
     def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[Any]:
-        for events in self._reader.chunks(url, first, last):
+        friends = {name: (self._step.inputs[name], tree) for name, tree in self._trees.items()}
+        for events in self._reader.chunks(url, friends, first, last):
+            evidence.columns |= self._reader.found()
+            evidence.optional.update(self._work.reading.optional)
             start, first, began = first, first + len(events), time.monotonic()
-            answer = self._watch(events, url, start, evidence) if self._watcher else self._work.call(events)
+            answer = self._watch(events, url, start, evidence) if self._watcher else self._call(events, start)
             if first < last:  # the function may use the object again
                 answer = results.Reader(results.dumps(answer), self._got.classes).load()
             if not self._work.reduce:
-                self._check_shapes(answer, events, time.monotonic() - began)
+                self._check_shapes(answer, events, start, time.monotonic() - began)
             yield answer
+
+    def _chunk(self, events: Any, first: int) -> chunk.Chunk:
+        return copy.deepcopy(replace(self._step, first=first, last=first + len(events)))  # the function may change it
+
+    def _call(self, events: Any, first: int) -> Any:
+        return self._work.call(events, self._chunk(events, first))
 
     def _watch(self, events: Any, url: str, first: int, evidence: Evidence) -> Any:
         assert self._watcher
         count, size, began, randomness = len(events), events.nbytes, time.monotonic(), witness.randomness()
         is_longer = count >= 2 * self._longest and size <= (witness.SMALL if self._longest else witness.LARGE)
         given = pickle.dumps(events) if is_longer else None  # before the function can change them
-        answer, reached, probes = self._watcher.call(lambda: self._work.call(events))
+        part = self._chunk(events, first)
+        told = asdict(part)
+        answer, reached, probes = self._watcher.call(lambda: self._work.call(events, part))
         evidence.reached |= self._watcher.reached
         if given or (reached and size <= witness.LARGE):
             about = results.dumps(answer), reached, probes, time.monotonic() - began, randomness, witness.machine()
             where = f"entries {first} to {first + count} of {unquote(url.rpartition('/')[2])}"
             given = zlib.compress(given or pickle.dumps(self._reader.read(first, first + count)), 1)
-            evidence.add(Evidence(witnesses=[witness.Witness(where, count, given, *about)]))
+            evidence.add(Evidence(witnesses=[witness.Witness(where, count, given, *about, told)]))
             self._longest = max(self._longest, count)
         return answer
 
-    def _check_shapes(self, answer: Any, events: Any, seconds: float) -> None:
+    def _check_shapes(self, answer: Any, events: Any, first: int, seconds: float) -> None:
         """Refuse an array whose shape follows the range's. Equal ranges would hide that, so a fork tries another."""
         if (shapes := dict(adding.shapes(answer))) and not self._has_tried_shapes:
             self._has_tried_shapes = True
             fewer = events[: min(len(events) // 2, 101)] if len(events) > 1 else events[[0, 0]]
             other: Any = {way: None for way, shape in shapes.items() if type(shape) is tuple and len(events) in shape}
             with suppress(forks.Failed):
-                other = forks.run(lambda: dict(adding.shapes(self._work.call(fewer))), 2 + 2 * seconds)
+                other = forks.run(lambda: dict(adding.shapes(self._call(fewer, first))), 2 + 2 * seconds)
             for where in (where for where in shapes if other.get(where, shapes[where]) != shapes[where]):
                 adding.refuse_per_event(where)
-
-
-class _Reader:
-    """Reads ranges of events, and keeps a file open from one step to the next."""
-
-    def __init__(self, reading: parcel.Reading) -> None:
-        import uproot  # here, since a job that only reduces can do without
-
-        from tess.source import StreamSource
-
-        self._open = functools.partial(uproot.open, handler=StreamSource, array_cache=None)
-        self._reading = reading
-        self._chosen: dict[str, list[str]] = {}
-        self._url = ""
-        self._tree: Any = None
-        self._chunk, self._starts_small = 0, reading.starts_small
-
-    def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
-        """Yield exactly the entries from first up to last, or fail."""
-        if first == last:
-            return
-        if url != self._url:
-            self._turn_to(url)
-        cut = min(first + min(self._entries_for(_FIRST_CHUNK), self._chunk), last) if self._starts_small else first
-        self._starts_small, given = self._starts_small and cut == last, 0
-        for events in itertools.chain(self._read(first, cut), self._read(cut, last)):
-            given += len(events)
-            yield events
-        if given != last - first:
-            raise ValueError(f"uproot read {given} entries of {self._reading.tree}, where the range has {last - first}")
-
-    def read(self, first: int, last: int) -> Any:
-        return self._tree.arrays(entry_start=first, entry_stop=last, **self._chosen)
-
-    def _read(self, first: int, last: int) -> Iterator[Any]:
-        if self._tree.classname != "ROOT::RNTuple" and first < last:
-            yield from self._tree.iterate(entry_start=first, entry_stop=last, step_size=self._chunk, **self._chosen)
-            return
-        for start in range(first, last, self._chunk):  # an RNTuple's own iterate, in uproot 5.7, reads past entry_stop
-            yield self.read(start, min(start + self._chunk, last))
-
-    def _entries_for(self, size: int | str) -> int:
-        return size if isinstance(size, int) else max(int(self._tree.num_entries_for(size, **self._chosen)), 1)
-
-    def _turn_to(self, url: str) -> None:
-        name, columns, size, _ = self._reading
-        if self._tree is not None:
-            self._tree.file.close()
-        self._url, self._tree = url, self._open({url: name})
-        self._chosen = {"filter_name": [self._filter(column) for column in columns]} if columns else {}
-        self._chunk = self._entries_for(size)
-
-    def _filter(self, column: str) -> str:
-        """Return what selects a column, or fail if that would give the function no field."""
-        tree = self._tree
-        if tree.classname == "ROOT::RNTuple":
-            if column in tree or tree.keys(filter_name=column):
-                return column
-        else:
-            chosen = glob.escape(column) if column in tree.keys(full_paths=False) else column  # as in w[3]
-            if any(type(b.interpretation).__name__ != "AsGrouped" for b in tree.itervalues(filter_name=chosen)):
-                return chosen
-            if column in tree:
-                members = ", ".join(tree[column].keys(full_paths=False)[:10])
-                raise KeyError(f"{self._reading.tree}'s column {column} is split: name its members, such as {members}")
-        raise KeyError(f"{self._reading.tree} has no column {column}")
 
 
 if __name__ == "__mp_main__":  # a process that multiprocessing has spawned for the function

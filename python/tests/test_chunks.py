@@ -1,0 +1,99 @@
+"""The function of tess.map knows its chunk, and gets second inputs."""
+
+import functools
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import uproot
+
+import tess
+
+pytestmark = pytest.mark.usefixtures("samples")
+SCORE = """
+import sys, uproot
+x = uproot.open(sys.argv[1])["Events"]["x"].array(library="np")
+with uproot.recreate("scores.root") as file:
+    tree = file.mktree("Friends", {"x": "int64", "y": "int64"})
+    if len(x):
+        tree.extend({"x": -x[int(sys.argv[2]):], "y": x[int(sys.argv[2]):]})
+"""
+
+
+@pytest.fixture(scope="module")
+def samples(grid, archive):
+    for name, extra in {"real": [], "simulated": ["genWeight"]}.items():
+        (archive / name).mkdir()
+        for i, entries in enumerate([300, 0, 200]):
+            with uproot.recreate(archive / name / f"{i}.root") as file:
+                columns = {column: np.arange(entries) + 1000 * i for column in ["x", *extra]}
+                tree = file.mktree("Events", dict.fromkeys(columns, "int64"))
+                if entries:
+                    tree.extend(columns)
+        subprocess.run(["tess", "dataset", "add", name, name, f"--meta=kind={name} {{first}}"], check=True)
+
+
+def scores(lost=0):
+    return tess.submit([sys.executable, "-c", SCORE, "{input}", str(lost)], dataset=["simulated", "real"])
+
+
+def test_one_map_covers_data_simulation_and_variations():
+    def fill(events, chunk):
+        weight = events.genWeight if "genWeight" in events.fields else np.ones(len(events))
+        told = chunk.dataset, chunk.meta["kind"], chunk.path, chunk.first, chunk.last
+        return {"sum": int(np.sum(weight)) * int(chunk.labels["scale"]), "told": [told]}
+
+    task = tess.map(
+        fill, ["real", "simulated"], columns="x", optional="genWeight", each={"scale": [1, 2]}, chunk_size=250
+    )
+    results = task.results()
+    total = sum(range(300)) + sum(range(2000, 2200))
+    expected = {"real scale=1": 500, "real scale=2": 1000, "simulated scale=1": total, "simulated scale=2": 2 * total}
+    assert {name: result["sum"] for name, result in results.items()} == expected
+    told = results["real scale=2"]["told"]
+    assert {one[:2] for one in told} == {("real", "real {first}")}
+    entries = [(path, i) for *_, path, first, last in told for i in range(first, last)]
+    assert entries == [("real/0.root", i) for i in range(300)] + [("real/2.root", i) for i in range(200)]
+    assert task.meta()["simulated"] == {"kind": "simulated {first}"}
+
+
+def test_an_optional_column_that_no_file_has_is_named():
+    with pytest.warns(UserWarning, match="has the optional genweight$"):
+        tess.map(len, "simulated", columns="x", optional=["genweight", "gen*"]).result()
+
+
+def test_seeds_differ_and_the_witness_has_the_same():
+    def draw(events, *, chunk):
+        return {"seeds": [chunk.seed], "sum": np.random.RandomState(chunk.seed).random(len(events)).sum()}
+
+    tasks = [tess.map(draw, "real", chunk_size=30, entries_per_step=100) for _ in range(2)]
+    assert len({seed for task in tasks for seed in task.result()["seeds"]}) == 40
+
+
+def test_a_reused_map_has_its_chunk_and_no_seed():
+    assert tess.map(lambda events, chunk: {chunk.dataset}, "real", reuse=True).result() == {"real"}
+    with pytest.raises(tess.TaskFailed, match="has no seeds"):
+        tess.map(lambda events, chunk: chunk.seed, "real", reuse=True).result()
+
+
+def test_a_model_and_friends_from_tasks():
+    @functools.cache
+    def load(path):
+        with open(path) as file:
+            return json.load(file)
+
+    def apply(events, chunk):
+        return (events.x * load(chunk.inputs["model"]) + events.nn.x).tolist()
+
+    model, friend = tess.submit(["sh", "-c", "echo 3 > model.json"]), {"nn": scores()}
+    task = tess.map(apply, "real", columns=["x", "nn.x"], with_={"model": model}, friend=friend, entries_per_step=70)
+    alone = tess.map(lambda events: events.tolist(), "real", columns="nn.y", friend=friend, files_per_job=1)
+    assert task.result() == [2 * x for x in (*range(300), *range(2000, 2200))]
+    assert alone.result() == [{"nn": {"y": x}} for x in (*range(300), *range(2000, 2200))]
+
+
+def test_a_friend_with_other_entries_fails_by_name():
+    with pytest.raises(tess.TaskFailed, match=r"scores.root cannot be the friend of real/0.root .* 299 entries"):
+        tess.map(len, "real", friend={"nn": scores(lost=1)}, files_per_job=1, max_jobs=1).result()
