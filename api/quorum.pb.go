@@ -27,6 +27,7 @@ type StandingRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CountStores   bool                   `protobuf:"varint,1,opt,name=count_stores,json=countStores,proto3" json:"count_stores,omitempty"`
 	CountOrigins  bool                   `protobuf:"varint,2,opt,name=count_origins,json=countOrigins,proto3" json:"count_origins,omitempty"`
+	TimeLink      bool                   `protobuf:"varint,3,opt,name=time_link,json=timeLink,proto3" json:"time_link,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,6 +76,13 @@ func (x *StandingRequest) GetCountOrigins() bool {
 	return false
 }
 
+func (x *StandingRequest) GetTimeLink() bool {
+	if x != nil {
+		return x.TimeLink
+	}
+	return false
+}
+
 type MemberStanding struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -87,6 +95,8 @@ type MemberStanding struct {
 	Peers          map[string]string      `protobuf:"bytes,8,rep,name=peers,proto3" json:"peers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the members it knows of: addresses by name
 	StoresReached  *uint32                `protobuf:"varint,9,opt,name=stores_reached,json=storesReached,proto3,oneof" json:"stores_reached,omitempty"`                               // if the request asked; release 0.5 never says
 	OriginsReached *uint32                `protobuf:"varint,10,opt,name=origins_reached,json=originsReached,proto3,oneof" json:"origins_reached,omitempty"`                           // likewise
+	LinkUs         int64                  `protobuf:"varint,11,opt,name=link_us,json=linkUs,proto3" json:"link_us,omitempty"`                                                         // if the request asked, how long most members took to echo a probe; 0 if that is not known
+	VainLinkUs     int64                  `protobuf:"varint,12,opt,name=vain_link_us,json=vainLinkUs,proto3" json:"vain_link_us,omitempty"`                                           // the time for which it lately gave up the lead, if its link proved slow only under a leader's load
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -191,6 +201,20 @@ func (x *MemberStanding) GetOriginsReached() uint32 {
 	return 0
 }
 
+func (x *MemberStanding) GetLinkUs() int64 {
+	if x != nil {
+		return x.LinkUs
+	}
+	return 0
+}
+
+func (x *MemberStanding) GetVainLinkUs() int64 {
+	if x != nil {
+		return x.VainLinkUs
+	}
+	return 0
+}
+
 type DeclareLostRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -275,10 +299,11 @@ var File_api_quorum_proto protoreflect.FileDescriptor
 
 const file_api_quorum_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/quorum.proto\x12\atess.v1\"Y\n" +
+	"\x10api/quorum.proto\x12\atess.v1\"v\n" +
 	"\x0fStandingRequest\x12!\n" +
 	"\fcount_stores\x18\x01 \x01(\bR\vcountStores\x12#\n" +
-	"\rcount_origins\x18\x02 \x01(\bR\fcountOrigins\"\xac\x03\n" +
+	"\rcount_origins\x18\x02 \x01(\bR\fcountOrigins\x12\x1b\n" +
+	"\ttime_link\x18\x03 \x01(\bR\btimeLink\"\xe7\x03\n" +
 	"\x0eMemberStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
@@ -290,7 +315,10 @@ const file_api_quorum_proto_rawDesc = "" +
 	"\x05peers\x18\b \x03(\v2\".tess.v1.MemberStanding.PeersEntryR\x05peers\x12*\n" +
 	"\x0estores_reached\x18\t \x01(\rH\x00R\rstoresReached\x88\x01\x01\x12,\n" +
 	"\x0forigins_reached\x18\n" +
-	" \x01(\rH\x01R\x0eoriginsReached\x88\x01\x01\x1a8\n" +
+	" \x01(\rH\x01R\x0eoriginsReached\x88\x01\x01\x12\x17\n" +
+	"\alink_us\x18\v \x01(\x03R\x06linkUs\x12 \n" +
+	"\fvain_link_us\x18\f \x01(\x03R\n" +
+	"vainLinkUs\x1a8\n" +
 	"\n" +
 	"PeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

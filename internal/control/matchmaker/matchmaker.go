@@ -55,6 +55,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
 	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
+	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Nights) }
 	failed := func(err error) error {
 		if replica.Curable(err) {
 			return n.Restart(ctx, err)
@@ -87,7 +88,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	toOrigins := n.Dialer.Bulk(api.Role_ROLE_ORIGIN)
 	toOrigins.DisableKeepAlives = true // as for a listing
 	storeProbe, originProbe := probe{api.Role_ROLE_STORE, n.Directory, toStores}, probe{api.Role_ROLE_ORIGIN, n.Directory, toOrigins}
-	quorum{n, log, m.registry, storeProbe, originProbe}.mount(forward, members)
+	link := &uplink{self: n.Name, log: n.Log, measure: func(ctx context.Context) time.Duration { return peers.echoTime(ctx, log.Status()) }}
+	quorum{n, log, m.registry, storeProbe, originProbe, link}.mount(forward, members)
 	path, h := members.Login(n.Dialer)
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
@@ -117,7 +119,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
-	return n.Serve(serving, web.Mount(n),
+	return n.Serve(serving, web.Mount(n), link.review,
 		func(ctx context.Context) error {
 			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, forward.transport)
 			return nil
@@ -145,6 +147,11 @@ func Run(ctx context.Context, n *node.Node) error {
 					disk.lead,
 					stores.lead,
 					origins.lead,
+					func(ctx context.Context) {
+						link.lead(ctx, view.links, func(ctx context.Context, avoid ...string) {
+							log.StepAside(ctx, append(avoid, disk.reportedUnfit(false)...)...)
+						})
+					},
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
 					func(ctx context.Context) { trimTombstones(ctx, n, log) },
 					dispatcher.Lead,

@@ -70,6 +70,7 @@ func (a *asPeer) RoundTrip(r *http.Request) (*http.Response, error) {
 func (p peers) mount(log *replica.Replica) {
 	stripes := new(stripe.Server)
 	p.node.Handle(stripe.LanePath, stripes, auth.Control, api.Role_ROLE_MATCHMAKER)
+	p.node.Handle("POST "+echoPath, http.HandlerFunc(echo), auth.Control, api.Role_ROLE_MATCHMAKER)
 	p.node.Handle(replica.Path, stripes.Wrap(log.Handler()), auth.Control, api.Role_ROLE_MATCHMAKER)
 }
 

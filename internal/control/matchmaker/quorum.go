@@ -23,6 +23,7 @@ type quorum struct {
 	log             *replica.Replica
 	registry        *registry.Machine
 	stores, origins probe
+	link            *uplink
 }
 
 // mount adds the calls that repair a group, and the backup.
@@ -33,6 +34,9 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 		status.Vocabulary = api.Vocabulary
 		if !q.log.Verified() {
 			status.Problems = append(status.Problems, "it has not yet read all of its state and found it whole; if that lasts, see its log")
+		}
+		if q.link.slow() {
+			status.Problems = append(status.Problems, "its link is far slower than the other matchmakers', so it has given up the lead")
 		}
 		return status
 	})
@@ -114,6 +118,9 @@ func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.Me
 	}
 	if req.GetCountOrigins() {
 		standing.OriginsReached = new(q.origins.count(ctx))
+	}
+	if req.GetTimeLink() {
+		standing.LinkUs, standing.VainLinkUs = q.link.measure(ctx).Microseconds(), q.link.vain().Microseconds()
 	}
 	return standing, nil
 }

@@ -31,12 +31,17 @@ func (r room) lead(ctx context.Context) {
 }
 
 // unfit names the members that could not keep the lead, as for want of room or of stores.
-func (r room) unfit(ctx context.Context) (names []string) {
+func (r room) unfit(ctx context.Context) []string {
+	return append(r.reportedUnfit(true), r.fallsShort(ctx)...)
+}
+
+// reportedUnfit goes by the members' last reports. A leader with a slow link must not hold it against them if those are late.
+func (r room) reportedUnfit(orLate bool) (names []string) {
 	_, wanted, _ := r.disk() // if this disk cannot be read, the jobs' share is still known
 	for _, n := range r.nodes() {
-		if n.Node.GetRole() == api.Role_ROLE_MATCHMAKER && (!n.GetUp() || n.Node.GetDraining() || n.Status.GetFreeBytes() < wanted) {
+		if n.Node.GetRole() == api.Role_ROLE_MATCHMAKER && (orLate && !n.GetUp() || n.Node.GetDraining() || n.Status.GetFreeBytes() < wanted) {
 			names = append(names, n.Node.GetName())
 		}
 	}
-	return append(names, r.fallsShort(ctx)...)
+	return names
 }

@@ -9,11 +9,14 @@ import (
 // Known reports whether every matchmaker knows an addition to the log. It rests on what is logged, so a new leader gives the
 // answer of the last, and a member that has never been heard knows only what it would need to open the queue.
 func (s *Service) Known(addition uint32) bool {
-	state := s.machine.State()
-	lacks := func(n *api.Node) bool {
-		return n.Role == api.Role_ROLE_MATCHMAKER && state.Vocabularies[n.Name] < addition
-	}
-	return !slices.ContainsFunc(state.GetDirectory().GetNodes(), lacks) || addition <= s.queue.Needed()
+	return s.machine.State().AllReported(addition) || addition <= s.queue.Needed()
+}
+
+// AllReported reports whether every matchmaker has said that it knows an addition to the log.
+func (s *State) AllReported(addition uint32) bool {
+	return !slices.ContainsFunc(s.GetDirectory().GetNodes(), func(n *api.Node) bool {
+		return n.Role == api.Role_ROLE_MATCHMAKER && s.Vocabularies[n.Name] < addition
+	})
 }
 
 // misjudges reports whether a matchmaker has reported another vocabulary than the state has for it.

@@ -82,6 +82,9 @@ type Config struct {
 	// VerifyEvery returns the least time between two readings of every table. Nil means a minute.
 	VerifyEvery func() time.Duration
 
+	// MayDemote reports whether all members know of demotions. Like Seeds, it must neither block nor call the Replica. Nil means that they do.
+	MayDemote func() bool
+
 	Logger *slog.Logger // nil discards
 }
 
@@ -92,6 +95,9 @@ func (c Config) withDefaults() Config {
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.VerifyEvery == nil {
 		c.VerifyEvery = func() time.Duration { return time.Minute }
+	}
+	if c.MayDemote == nil {
+		c.MayDemote = func() bool { return true }
 	}
 	if c.Seeds == nil {
 		c.Seeds = func() []string { return nil }

@@ -198,10 +198,19 @@ func (r *Replica) Lead(ctx context.Context, fn func(ctx context.Context)) {
 // HandOver, on a leader that is about to stop, passes leadership to a member not named in avoid and waits a
 // moment for that to happen. Handler must still be served.
 func (r *Replica) HandOver(ctx context.Context, avoid ...string) {
+	r.handOver(ctx, core.ElectionTicks, func() bool { return r.core.HandOver(avoid...) })
+}
+
+// StepAside is HandOver for a leader with a slow link. Commits stop while the entries under way reach the successor.
+func (r *Replica) StepAside(ctx context.Context, avoid ...string) {
+	r.handOver(ctx, core.LeavingTicks, func() bool { return r.core.StepAside(avoid...) })
+}
+
+func (r *Replica) handOver(ctx context.Context, ticks int, ask func() bool) {
 	var asked bool
-	r.do(func() { asked = r.core.HandOver(avoid...) })
+	r.do(func() { asked = ask() })
 	if asked {
-		ctx, cancel := context.WithTimeout(ctx, r.cfg.ElectionTimeout)
+		ctx, cancel := context.WithTimeout(ctx, r.cfg.ElectionTimeout/core.ElectionTicks*time.Duration(ticks))
 		defer cancel()
 		_, _ = r.awaitLeader(ctx, func(o *leaderInfo) bool { return o.term == 0 && o.address != "" }) // an election follows otherwise
 	}

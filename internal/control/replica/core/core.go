@@ -6,6 +6,7 @@
 // On top of etcd's Raft it adds batching, membership by name, and the recovery that
 // makes it safe for a member to return with an old or empty disk (recovery.go),
 // to have a disk from before the others joined (history.go), or to run twice (moves.go).
+// Recovery does without members that have long been silent (demotion.go).
 package core
 
 import (
@@ -41,6 +42,9 @@ type Config struct {
 	KeepLog uint64          // bytes of applied log kept for followers that lag
 	Rand    *rand.Rand
 	Logger  *slog.Logger
+
+	// MayDemote reports whether every member, even a silent one, is known to heed a demotion. Release 0.6 does not.
+	MayDemote func() bool
 
 	// SkipRecovery makes the member trust its disk. It loses acknowledged commands,
 	// and exists so that the simulation can show that it would notice.
@@ -93,6 +97,7 @@ type Core struct {
 
 	grants   []grant // oldest first
 	yielding yielding
+	borrowed borrowedVote
 	recovery recovery
 	work     work
 	leader   *leadership // nil unless this member leads and has applied its term's first entry
@@ -173,7 +178,7 @@ func (c *Core) NoteLeaderAlive() {
 
 func (c *Core) campaign() {
 	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
-	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) {
+	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) || !c.mayStand() {
 		return
 	}
 	if !c.lagging() || c.silence > 2*ElectionTicks || c.alone() {

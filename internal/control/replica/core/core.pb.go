@@ -203,6 +203,7 @@ type Member struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // unique within a Membership
 	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Voter         bool                   `protobuf:"varint,4,opt,name=voter,proto3" json:"voter,omitempty"`
+	Demoted       bool                   `protobuf:"varint,5,opt,name=demoted,proto3" json:"demoted,omitempty"` // it has long been silent; any later change ends this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +262,13 @@ func (x *Member) GetAddress() string {
 func (x *Member) GetVoter() bool {
 	if x != nil {
 		return x.Voter
+	}
+	return false
+}
+
+func (x *Member) GetDemoted() bool {
+	if x != nil {
+		return x.Demoted
 	}
 	return false
 }
@@ -494,6 +502,7 @@ type Envelope struct {
 	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
 	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                     // as in Ballot
 	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                       // so that a link that loses large packets loses heartbeats too
+	Renounced uint64                 `protobuf:"varint,16,opt,name=renounced,proto3" json:"renounced,omitempty"`                  // the sender vouches for no demotion up to this index
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -616,6 +625,13 @@ func (x *Envelope) GetPadding() []byte {
 		return x.Padding
 	}
 	return nil
+}
+
+func (x *Envelope) GetRenounced() uint64 {
+	if x != nil {
+		return x.Renounced
+	}
+	return 0
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -755,6 +771,7 @@ type Report struct {
 	Seat          string                 `protobuf:"bytes,8,opt,name=seat,proto3" json:"seat,omitempty"`                                                                                // the address at which it listens to the id that asked
 	Claims        map[uint64]string      `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the addresses that it has granted to ids, and that are not logged yet
 	Elsewhere     []string               `protobuf:"bytes,10,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`                                                                     // addresses, other than the logged ones, from which members have lately called it
+	Vouches       bool                   `protobuf:"varint,11,opt,name=vouches,proto3" json:"vouches,omitempty"`                                                                        // it has forgotten nothing, and holds no change past that membership
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +876,13 @@ func (x *Report) GetElsewhere() []string {
 	return nil
 }
 
+func (x *Report) GetVouches() bool {
+	if x != nil {
+		return x.Vouches
+	}
+	return false
+}
+
 var File_internal_control_replica_core_core_proto protoreflect.FileDescriptor
 
 const file_internal_control_replica_core_core_proto_rawDesc = "" +
@@ -874,12 +898,13 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"4\n" +
 	"\bPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\\\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"v\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05voter\x18\x04 \x01(\bR\x05voter\"\xa0\x01\n" +
+	"\x05voter\x18\x04 \x01(\bR\x05voter\x12\x18\n" +
+	"\ademoted\x18\x05 \x01(\bR\ademoted\"\xa0\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12/\n" +
@@ -898,7 +923,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xa4\x03\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xc2\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -913,7 +938,8 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x16\n" +
 	"\x06seated\x18\r \x01(\bR\x06seated\x12\x12\n" +
 	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x18\n" +
-	"\apadding\x18\x0f \x01(\fR\apadding\x12\x14\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\x12\x1c\n" +
+	"\trenounced\x18\x10 \x01(\x04R\trenounced\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +
@@ -924,7 +950,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\x8f\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa9\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x12\n" +
@@ -939,7 +965,8 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04seat\x18\b \x01(\tR\x04seat\x12;\n" +
 	"\x06claims\x18\t \x03(\v2#.tess.replica.v1.Report.ClaimsEntryR\x06claims\x12\x1c\n" +
 	"\telsewhere\x18\n" +
-	" \x03(\tR\telsewhere\x1a9\n" +
+	" \x03(\tR\telsewhere\x12\x18\n" +
+	"\avouches\x18\v \x01(\bR\avouches\x1a9\n" +
 	"\vClaimsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B0Z.example.org/tess/internal/control/replica/coreb\x06proto3"

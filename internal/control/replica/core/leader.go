@@ -42,6 +42,10 @@ type leadership struct {
 	joins    map[string]join // by name
 	removals []removal
 
+	// Until this tick it logs nothing, and tries to hand over to a member that is not shunned.
+	leavingUntil uint64
+	shunned      []string
+
 	// Commit indexes at the last tick and the last two election timeouts, against
 	// which followers' progress is judged.
 	tickCommit, recentCommit, oldCommit uint64
@@ -105,6 +109,9 @@ func (c *Core) tickLeader() {
 	l := c.leader
 	if l != nil {
 		l.tickCommit = c.ballot.Commit
+		if c.ticks < l.leavingUntil && c.node.BasicStatus().LeadTransferee == raft.None {
+			c.HandOver(l.shunned...)
+		}
 		if c.ticks%ElectionTicks == 0 {
 			l.oldCommit, l.recentCommit = l.recentCommit, c.ballot.Commit
 		}
@@ -117,10 +124,23 @@ func (c *Core) HandOver(avoid ...string) bool {
 	return c.role == raft.StateLeader && c.handOver(1, avoid...)
 }
 
+// LeavingTicks is how long a leader that steps aside gives its successor to catch up.
+const LeavingTicks = 15 * ElectionTicks
+
+// StepAside is HandOver for a leader whose entries are slow to arrive. Raft gives an attempt one election timeout,
+// and what it then logs would keep the successor behind for ever.
+func (c *Core) StepAside(avoid ...string) bool {
+	if c.leader == nil || !c.HandOver(avoid...) {
+		return false
+	}
+	c.leader.leavingUntil, c.leader.shunned = c.ticks+LeavingTicks, avoid
+	return true
+}
+
 func (c *Core) handOver(atLeast uint64, avoid ...string) bool {
 	var successor uint64
 	for _, m := range c.applied.Membership.Members {
-		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
+		if match := c.progress(m.Id).Match; m.Id != c.id() && c.stays(m) && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
 			successor, atLeast = m.Id, match+1
 		}
 	}
@@ -148,7 +168,7 @@ func (c *Core) Propose(p Proposal) {
 // batches grow with the load. It also waits out an attempt to hand over.
 func (c *Core) proposeQueued() {
 	l := c.leader
-	for len(l.queued) > 0 && c.work.write == nil {
+	for len(l.queued) > 0 && c.work.write == nil && c.ticks >= l.leavingUntil {
 		batch, size := &Batch{Now: c.stamp(), Serial: l.serial + 1}, 0
 		for _, p := range l.queued {
 			size += p.size()

@@ -49,9 +49,9 @@ func (m *Membership) confState() *pb.ConfState {
 	return state
 }
 
-// with returns a copy of m in which name stands for member, or for nobody if that is nil.
+// with returns a copy of m in which name stands for member, or for nobody if that is nil. Nobody is demoted in it.
 func (m *Membership) with(name string, member *Member) *Membership {
-	next := proto.CloneOf(m)
+	next := m.demoting(nobody)
 	next.Members = slices.DeleteFunc(next.Members, func(x *Member) bool { return x.Name == name })
 	next.Removed = slices.DeleteFunc(next.Removed, func(x string) bool { return x == name })
 	if member != nil {
@@ -155,8 +155,8 @@ func leavesEven(e *pb.Entry) (id uint64, ok bool) {
 // reconfigure proposes the next change of membership, if one is due. Changes are
 // made one at a time, each from the applied membership.
 func (c *Core) reconfigure() {
-	if c.work.lastChange <= c.applied.Position.Index && !c.removeOne() && !c.admitOne() {
-		c.promoteOne()
+	if c.work.lastChange <= c.applied.Position.Index && !c.takeBack() && !c.removeOne() && !c.admitOne() && !c.promoteOne() {
+		c.demote()
 	}
 }
 
@@ -207,7 +207,7 @@ func (c *Core) admitOne() bool {
 }
 
 // promoteOne makes a voter of a learner that has caught up, or logs a member's new address.
-func (c *Core) promoteOne() {
+func (c *Core) promoteOne() bool {
 	members := c.applied.Membership
 	for _, m := range members.Members {
 		address := c.addressOf(m.Id)
@@ -221,9 +221,9 @@ func (c *Core) promoteOne() {
 			continue
 		}
 		next := &Member{Id: m.Id, Name: m.Name, Address: address, Voter: m.Voter || kind == pb.ConfChangeAddNode}
-		c.change(kind, next, members.with(m.Name, next))
-		return
+		return c.change(kind, next, members.with(m.Name, next))
 	}
+	return false
 }
 
 func (c *Core) caughtUp(id, index uint64) bool {

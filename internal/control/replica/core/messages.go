@@ -27,6 +27,7 @@ type peer struct {
 	behind    bool
 	lagging   bool
 	diskTicks uint64
+	renounced uint64
 	contacted uint64 // tick of the last message of any kind
 	padAt     uint64 // tick from which the next heartbeat or reply to it is padded
 	active    uint64 // tick until which its last Raft message counts as recent
@@ -87,7 +88,7 @@ func (c *Core) hear(env *Envelope) *peer {
 		c.peers[env.From] = p
 	}
 	p.address, p.clock, p.contacted = env.Address, env.Clock, c.ticks
-	p.behind, p.lagging, p.diskTicks = env.Behind, env.Lagging, env.DiskTicks
+	p.behind, p.lagging, p.diskTicks, p.renounced = env.Behind, env.Lagging, env.DiskTicks, env.Renounced
 	return p
 }
 
@@ -191,7 +192,8 @@ func (c *Core) addressOf(id uint64) string {
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Lost: c.lost, Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Lost: c.lost,
+		Renounced: c.recovery.renounced, Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }
@@ -202,6 +204,8 @@ func (c *Core) sendRaft(m *pb.Message) {
 		return
 	}
 	switch m.GetType() {
+	case pb.MsgApp:
+		c.withhold(m)
 	case pb.MsgSnap:
 		o.SnapshotFor = m.GetTo()
 	case pb.MsgVoteResp:

@@ -38,6 +38,9 @@ type recovery struct {
 	incarnations map[string]uint64 // of the last complete round
 	lost         map[string]bool   // names that an operator told this run not to wait for
 
+	vouched   bool   // it has done without demoted members' reports
+	renounced uint64 // if not, the newest change that any member then held
+
 	seeds     map[string]bool // addresses that have neither answered nor refused
 	foreigner string          // a member of another group that answered
 	rival     rival
@@ -166,6 +169,7 @@ func (c *Core) answerProbe(env *Envelope) {
 		Round: env.GetProbe().Round, Life: c.incarnation, Term: c.ballot.GetTerm(),
 		Last: c.work.last, LastChange: c.work.lastChange, Membership: c.known,
 		Led: c.lead != raft.None, Seat: c.seatOf(env.From), Claims: maps.Clone(c.claims), Elsewhere: c.elsewhere(),
+		Vouches: c.vouches(),
 	}})
 }
 
@@ -226,7 +230,7 @@ func (c *Core) alone() bool { return len(c.applied.GetMembership().GetMembers())
 // unheard lists the members whose reports this round still needs.
 func (c *Core) unheard() (names []string) {
 	for _, m := range c.known.GetMembers() {
-		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.excused(m) {
+		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.excused(m) && (!m.Demoted || !c.vouchedFor()) {
 			names = append(names, m.Name)
 		}
 	}
@@ -257,7 +261,7 @@ func (c *Core) judge() {
 		return
 	}
 	term, floor, incarnations, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
-	seated, oneGroup := true, true
+	seated, oneGroup, vouched, newest := true, true, c.vouchedFor(), c.known.Since.Index
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
@@ -265,7 +269,7 @@ func (c *Core) judge() {
 		seated = seated && !c.unseats(r.Report)
 		oneGroup = oneGroup && (r.Membership == nil || r.Membership.Group == c.known.Group)
 		incarnations[name] = r.Life
-		term = max(term, r.Term)
+		term, newest = max(term, r.Term), max(newest, r.LastChange)
 		if c.known.isVoter(r.id) {
 			intact++
 		}
@@ -281,6 +285,12 @@ func (c *Core) judge() {
 		c.adoptClaims()
 	}
 	c.newRound()
+	recovered := func(id, vote uint64) {
+		if g.pending, g.floor, g.vouched = false, floor, vouched; !vouched {
+			g.renounced = max(g.renounced, newest)
+		}
+		c.restart(id, term, vote)
+	}
 	switch {
 	case !steady && len(incarnations) == 0:
 		c.judge()
@@ -291,18 +301,19 @@ func (c *Core) judge() {
 		// included one of them. So we take our name's place, as the oldest of disks.
 		// One more than half cannot admit us either while one of them abstains from its removal.
 		stuck := 2*intact == c.known.voters() || 2*intact == c.known.voters()+1 && changing && c.ticks > 3*ElectionTicks
+		// Under a demotion even more may need our vote. So they may if a change that is pending is one.
+		stuck = stuck || !own.Demoted && (vouched || 2*intact > c.known.voters() && (c.known.demotes() || changing) && c.ticks > g.led+claimTicks)
 		if own.Voter && own.Address == c.cfg.Address && stuck && oneGroup {
-			c.group, g.pending, g.floor = c.known.Group, false, floor
-			c.restart(own.Id, term, own.Id)
+			c.group = c.known.Group
+			recovered(own.Id, own.Id)
 		}
 	case g.pending && !seated:
-	case g.pending:
+	case g.pending, g.vouched && !vouched:
 		vote := c.ballot.Vote
 		if term > c.ballot.Term || vote == 0 {
 			vote = c.id()
 		}
-		g.pending, g.floor = false, floor
-		c.restart(c.id(), term, vote)
+		recovered(c.id(), vote)
 	case floor.before(g.floor):
 		// Every steady round gives a safe floor. The first may be out of reach,
 		// if a leader reported entries and died before it had written them.
@@ -324,8 +335,10 @@ func (c *Core) takeSpare(group uint64) {
 func (c *Core) admit(m *pb.Message) bool {
 	at := &Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	switch m.GetType() {
-	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgPreVoteResp:
 		return true
+	case pb.MsgVoteResp:
+		return m.GetReject() || c.countsVote(m)
 	case pb.MsgVote, pb.MsgPreVote:
 		return !c.behind() || !at.before(c.recovery.floor)
 	case pb.MsgTimeoutNow:

@@ -33,3 +33,20 @@ func TestALeaderWhoseLinkLosesLargePacketsIsReplaced(t *testing.T) {
 		})
 	}
 }
+
+func TestABusyLeaderWhoseEntriesTakeSecondsStepsAside(t *testing.T) {
+	eachStory(t, 5, func(w *world) {
+		w.awaitWhole()
+		old := w.leader()
+		old.queued, w.faulty = 3*time.Second, true
+		for range 4 {
+			w.runClient()
+		}
+		w.runFor(2 * time.Second)
+		old.life.do(func() { old.life.core.StepAside() })
+		if !w.runUntil(15*time.Second, func() bool { return w.leader() != nil && w.leader() != old }) {
+			violate("it went on leading")
+		}
+		old.queued = 0
+	})
+}

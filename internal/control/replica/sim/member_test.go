@@ -32,6 +32,7 @@ type member struct {
 	slow    bool          // its disk takes up to seconds
 	backlog time.Duration // added to each apply
 	sync    time.Duration // each write takes one to two times this more
+	queued  time.Duration // its entries wait this long for its link
 
 	// A member that has lost data is harmed until it votes again and has applied up to owes.
 	harmed bool
@@ -97,7 +98,7 @@ func (m *member) start() {
 	voters := slices.DeleteFunc(slices.Clone(saved.Applied.GetMembership().GetMembers()), func(x *core.Member) bool { return !x.Voter })
 	l.startedFew = saved.Applied != nil && len(voters) <= 2
 	l.core = core.New(core.Config{
-		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog,
+		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog, MayDemote: func() bool { return !m.mixed },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
 	}, saved)
 	var beat func()
@@ -148,7 +149,11 @@ func (l *life) do(event func()) {
 		return
 	}
 	for _, o := range out.Send {
-		l.send(o)
+		if o.Bulk && l.queued > 0 {
+			l.later(l.queued, func() { l.send(o) })
+		} else {
+			l.send(o)
+		}
 	}
 	if out.Write != nil {
 		l.write(out.Write)

@@ -27,6 +27,7 @@ type world struct {
 	trace      hash.Hash64 // of everything that happened
 	verbose    bool
 	noRecovery bool
+	mixed      bool // some member may be of a release that knows no demotions
 	keepLog    uint64
 
 	members []*member
