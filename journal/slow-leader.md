@@ -26,6 +26,11 @@ The verdict is that of `platform/outlier`: over 200 ms four times in a row, and 
 
 Five matchmakers, three stores and 32 slots ran jobs that do nothing, on loopback through proxies, on a busy machine. The leader's way out was then limited to 0.2 MB/s for 30 s. Three runs each:
 
-RESULT
+| | Commits a second before | In the last 15 s | Another leads after |
+|---|---|---|---|
+| Before | 250 to 360 | 17 to 22 | never |
+| Now | 240 to 250 | 190, 260 and 280 | 9.7 to 10.4 s, with one election |
+
+About half of those ten seconds go to draining the link, with no commits. A dead leader is replaced in under two, so slow is still worse than dead by that much, once.
 
 A link that really becomes slow within ten minutes of a hand-over that did not help may be put up with.
