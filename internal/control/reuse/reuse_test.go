@@ -24,7 +24,7 @@ type grid struct {
 }
 
 func newGrid(t testing.TB) *grid {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), CacheSize: 256 << 20})
 	g := &grid{TB: t, db: db, queue: queue.New(), run: &queue.Run{Token: "site"}}
 	g.check(errors.Join(err, g.queue.Restore(db)))
 	t.Cleanup(func() { db.Close() })
