@@ -45,13 +45,9 @@ func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *
 func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) { return b.build(id, false) }
 
 func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
-	v := b.tasks[id.GetTask()]
-	if v == nil {
-		var err error
-		if v, err = queue.Read(b.r, id.GetTask()); err != nil {
-			return nil, err
-		}
-		b.tasks[id.GetTask()] = v
+	v, err := b.view(id.GetTask())
+	if err != nil {
+		return nil, err
 	}
 	job, err := v.Job(id.GetJob())
 	if err != nil {
@@ -63,6 +59,9 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		return nil, err
 	}
 	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
+	if binding.Reuse, err = b.reuse(piece); err != nil {
+		return nil, err
+	}
 	past := piece.Past()
 	final := past.FinalOnReach(id.GetAttempt())
 	binding.Confirmed, binding.AwaitStores = past.Confirmed(id), past.AwaitsStores()
@@ -96,6 +95,13 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		}
 	}
 	return binding, nil
+}
+
+func (b *Builder) view(task uint64) (_ *queue.View, err error) {
+	if b.tasks[task] == nil {
+		b.tasks[task], err = queue.Read(b.r, task)
+	}
+	return b.tasks[task], err
 }
 
 // piece tells a pilot which steps to run, and where the job's parts go or are.

@@ -145,7 +145,7 @@ type unit struct {
 // keysOf returns the keys of a job's units, and that of the whole job with its merge. They tell apart jobs of
 // tasks that have one recipe. It takes the binding apart.
 func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
-	program, inputs, dataset := b.GetProgram(), b.GetInputs(), b.GetDataset()
+	program, inputs, friends, dataset := b.GetProgram(), b.GetInputs(), b.GetFriends(), b.GetDataset()
 	words := slices.Concat(program.GetCommand(), b.GetArgs(), program.GetOutputs())
 	begin := func(level class) *hasher {
 		b.Id, b.Dataset = nil, ""
@@ -158,19 +158,28 @@ func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
 		return (&hasher{level: level}).add(b)
 	}
 	if job.Steps.PerInput {
-		b.Inputs = nil
+		b.Inputs, b.Friends = nil, nil
 		shared := begin(step).key()
 		for i, in := range inputs {
+			h := (&hasher{level: step, text: shared[:], unhashed: shared == key{}}).add(in)
+			for _, all := range friends {
+				h.add(&api.NamedInputs{Name: all.GetName(), Inputs: all.GetInputs()[i : i+1]})
+			}
+			if mentions(words, api.StepName) { // which also tells of the job that made the input
+				h.text = append(h.text, in.GetFile().Shown()...)
+			}
 			first, end := job.Steps.Reading(i)
-			h := &hasher{level: step, text: shared[:], unhashed: shared == key{}}
-			units = append(units, unit{h.add(in).key(), uint32(first), uint32(end)})
+			units = append(units, unit{h.key(), uint32(first), uint32(end)})
 		}
-		b.Inputs = inputs
 	} else {
 		units = []unit{{begin(step).key(), 0, uint32(job.Steps.Count())}}
 	}
 	words = append(words, program.GetMerge()...)
-	return units, begin(join).key()
+	h := begin(join)
+	for _, u := range units {
+		h.text, h.unhashed = append(h.text, u.key[:]...), h.unhashed || u.key == key{}
+	}
+	return units, h.key()
 }
 
 // mentions errs on the side of finding a name, which only makes a key stricter.

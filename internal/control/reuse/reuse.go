@@ -227,16 +227,10 @@ func (s *search) ask(plan *queue.Plan) error {
 		}
 	}
 	if whole != (key{}) {
-		add(wholeKey(whole), -1)
+		add(whole, -1)
 	}
 	s.askers = append(s.askers, a)
 	return err
-}
-
-// wholeKey keeps the key of a job that has one unit and no merge apart from that unit's.
-func wholeKey(k key) key {
-	k[0] ^= 1
-	return k
 }
 
 // read takes what an earlier task's committed jobs have.
@@ -271,7 +265,7 @@ func (s *search) take(v *queue.View, number uint32) error {
 	units, whole, err := s.keys(v.Info, job)
 	src := &source{task: v.ID, job: number, makers: makers}
 	skipped := job.History.GetSkipped()
-	for _, p := range s.wants[wholeKey(whole)].of(number) {
+	for _, p := range s.wants[whole].of(number) {
 		if len(skipped) == 0 && p.whole == nil && s.allows(p.asker, src) {
 			p.whole = src
 			for i, u := range units {

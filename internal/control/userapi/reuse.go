@@ -27,7 +27,7 @@ func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory
 		}
 	}
 	pages := t.pager.Take()
-	task := reuse.Task{Info: t.info, Again: t.info.GetRetryOf() != 0 && !t.info.GetUnplanned() && t.replan == nil}
+	task := reuse.Task{Info: t.info, Again: t.info.GetRetryOf() != 0 && !t.info.GetUnplanned()}
 	task.Plans = func(fn func(*queue.Plan) error) error {
 		return queue.EachPlan(pages, t.info.GetSpan(), func(plan *queue.Plan) error {
 			if t.seal.Lacks(plan.GetJob()) {

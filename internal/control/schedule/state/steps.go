@@ -131,23 +131,23 @@ func (j *Job) CutAfter(first uint32, part float64) uint32 {
 	}
 	at = max(at-min(at, stride/2), first+1, j.CutFrom)
 	if j.Sparse {
-		return j.cutSparse(first, at)
+		return j.cutSparse(own, first, at)
 	}
 	return min((at+stride-1)/stride*stride, j.End)
 }
 
 // cutSparse moves a cut so that there is work on both sides of it, and so that it divides no input whose steps are reused.
-func (j *Job) cutSparse(first, at uint32) uint32 {
-	after := func(step uint32) int { return slices.IndexFunc(j.Inputs, func(in Input) bool { return in.End > step }) }
+func (j *Job) cutSparse(own []Input, first, at uint32) uint32 {
+	after := func(step uint32) int { return slices.IndexFunc(own, func(in Input) bool { return in.End > step }) }
 	i, stride := after(first), j.Stride()
 	if i < 0 {
 		return j.End
 	}
-	at = (max(at, j.Inputs[i].First+1) + stride - 1) / stride * stride
+	at = (max(at, own[i].First+1) + stride - 1) / stride * stride
 	if i = after(at); i < 0 {
 		return j.End
 	}
-	return min(max(at, j.Inputs[i].First), j.End)
+	return min(max(at, own[i].First), j.End)
 }
 
 // HeldRun returns the first run of j's steps that r holds the inputs of, and that may be cut out. It is empty if there is none.

@@ -1,0 +1,50 @@
+package binding
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// reuse offers a piece what was planned for it and is still to be had. What has been removed since, or was made
+// with a token that has been revoked, is left out, and so is run.
+func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
+	info := p.Job.Task.Info
+	if !info.Reuses() {
+		return nil, nil //nolint:nilnil // the binding then has none
+	}
+	reuse := &api.Reuse{KeepSteps: !info.GetSpec().GetKeeping().GetDropCopies()} // a destination holds only outputs
+	for _, work := range p.Job.Plan.GetReused() {
+		if !slices.ContainsFunc(work.GetSteps(), func(s *api.SameSteps) bool { return s.GetFirst() < p.End && p.First < s.GetEnd() }) {
+			continue
+		}
+		v, err := b.view(work.GetTask())
+		if errors.Is(err, record.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		job, err := v.Job(work.GetJob())
+		if err != nil {
+			return nil, err
+		}
+		winner, _ := job.Reusable(b.directory.GetRevoked())
+		if winner == nil {
+			continue
+		}
+		work = proto.CloneOf(work)
+		work.Task = cmp.Or(v.Info.GetRetryOf(), v.ID) // as users know it
+		reuse.Offers = append(reuse.Offers, &api.Offer{
+			Work: work, Stored: winner.GetStored(), ResumedLog: winner.GetUsage().GetResumedLog(),
+			Capability: b.keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: winner.GetStored().GetObject()}),
+		})
+	}
+	return reuse, nil
+}
