@@ -128,6 +128,8 @@ func TestSeedsDifferBetweenStepsAndTasksAndNotBetweenAttempts(t *testing.T) {
 
 	s.prints(s.submit("--each seed=5,6", "echo", "{seed}"), "5 6")
 	s.prints(s.submit("--text seed", "echo", "{seed}"), "{seed}")
+	s.fails("env S={seed}", "submit --env S={seed} -- true")
+	s.fails("--reuse cannot go with {seed}", "submit --reuse -- echo {seed}")
 	old := s.submit("--slices 2 --stay-up", "sh", "-c", `while echo >"$TESS_ASK" && read -r step <"$TESS_STEP"; do echo $0; done`, "{seed}")
 	s.fails("does not ask for each step's seed", "wait "+old)
 }

@@ -97,3 +97,18 @@ def test_a_model_and_friends_from_tasks():
 def test_a_friend_with_other_entries_fails_by_name():
     with pytest.raises(tess.TaskFailed, match=r"scores.root cannot be the friend of real/0.root .* 299 entries"):
         tess.map(len, "real", friend={"nn": scores(lost=1)}, files_per_job=1, max_jobs=1).result()
+
+
+def test_reuse_follows_the_model_and_the_metadata():
+    def weigh(events, chunk):
+        with open(chunk.inputs["model"]) as file:
+            return len(events) * int(chunk.meta["xsec"]) * int(file.read())
+
+    def run(model, xsec):
+        subprocess.run(["tess", "dataset", "add", "weighed", "simulated", f"--meta=xsec={xsec}"], check=True)
+        task = tess.map(weigh, "weighed", with_={"model": model}, friend={"f": "simulated"}, reuse=True)
+        return task.result(), "Reuse" in subprocess.check_output(["tess", "show", f"{task.id}.0"], text=True)
+
+    one, two = (tess.submit(["sh", "-c", f"echo {n} > model"]) for n in (1, 2))
+    runs = [run(one, 1), run(one, 1), run(two, 1), run(one, 3)]
+    assert runs == [(500, False), (500, True), (1000, False), (1500, False)]

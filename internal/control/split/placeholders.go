@@ -142,6 +142,9 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 	if b.Title && near != b.Name && slices.Contains(slices.Concat(labels, c.labels), near) { // N_{jets} is no slip for a label jet
 		near = ""
 	}
+	if b.Name == api.SeedName || slices.Contains(namesOf(c.spec.SecondInputs()), b.Name) {
+		near = b.Name
+	}
 	switch {
 	case s.fills == nil && (near != "" || slices.Contains(reserved(), b.Name)):
 		why = "nothing is filled in there"
@@ -160,7 +163,7 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		why = "metadata takes no format or expression, so work that out in the program or a shell"
 	case (b.Name == "first" || b.Name == "last") && c.spec.GetProgram().GetEntries() == "":
 		why = "the task has no --entries"
-	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last" || slices.Contains(namesOf(c.spec.SecondInputs()), b.Name) || b.Name == api.SeedName && b.Bare:
+	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last" || near == b.Name:
 		why = "it has no meaning there"
 	case near != "":
 		why = "it may be a misspelling of {" + near + "}"

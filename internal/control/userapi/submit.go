@@ -114,13 +114,7 @@ func (t *draft) add(plan *queue.Plan) error {
 	return t.store(plan)
 }
 
-func (t *draft) store(plan *queue.Plan) error {
-	plan, err := t.values.add(t.info, plan)
-	if err != nil {
-		return err
-	}
-	return t.pager.Add(plan)
-}
+func (t *draft) store(plan *queue.Plan) error { return t.values.add(t.info, plan, &t.pager) }
 
 // A room returns the limits under which a user may add so many jobs, or why there is no room for them.
 type room func(user string, jobs uint32, s *api.Settings) (all, perUser uint64, err error)

@@ -23,19 +23,19 @@ type values struct {
 	place  uint32            // and where that is
 }
 
-// add notes what a job takes, and returns its plan as that is stored.
-func (v *values) add(info *queue.Info, plan *queue.Plan) (*queue.Plan, error) {
+// add notes what a job takes, and packs its plan.
+func (v *values) add(info *queue.Info, plan *queue.Plan, pager *queue.Pager) error {
 	spec := info.GetSpec()
 	if split.TakesMeta(spec, plan) {
 		needNights(spec)
 	}
 	if len(plan.GetMeta()) == 0 {
-		return plan, nil
+		return pager.Add(plan)
 	}
 	if !maps.Equal(plan.GetMeta(), v.last) {
 		shared, err := proto.MarshalOptions{Deterministic: true}.Marshal(&queue.Plan{Meta: plan.GetMeta()})
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if v.places == nil {
 			v.places = map[string]uint32{}
@@ -50,12 +50,11 @@ func (v *values) add(info *queue.Info, plan *queue.Plan) (*queue.Plan, error) {
 		v.last, v.place = plan.GetMeta(), v.places[string(shared)]
 	}
 	if v.bytes > maxSharedBytes {
-		return nil, invalid("the metadata of the task's datasets takes more than %s: split the task", units.Size(maxSharedBytes).Human())
+		return invalid("the metadata of the task's datasets takes more than %s: split the task", units.Size(maxSharedBytes).Human())
 	}
-	plan.Meta = nil
-	stored := proto.CloneOf(plan)
-	plan.Meta, stored.Shared = v.last, v.place
-	return stored, nil
+	plan.Meta, plan.Shared = nil, v.place
+	defer func() { plan.Meta, plan.Shared = v.last, 0 }()
+	return pager.Add(plan)
 }
 
 // needNights keeps a task's jobs off pilots that would leave its placeholders as text.

@@ -20,9 +20,8 @@ func Text(name, value string) Value { return Value{Name: name, Items: []string{v
 
 // Uses reports whether a command has the placeholder.
 func Uses(words []string, name string) bool {
-	script := scriptIndex(words)
 	for i, word := range words {
-		if strings.Contains(word, name) && (i != script || strings.Count(word, name) > strings.Count(word, "$"+name)) {
+		if strings.Contains(word, name) && (i != scriptIndex(words) || strings.Count(word, name) > strings.Count(word, "$"+name)) {
 			return true
 		}
 	}
