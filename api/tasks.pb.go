@@ -2848,6 +2848,7 @@ type Code struct {
 	// Who may see the task, kept for when it has been removed. No answer has them.
 	Owner         string   `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
 	Readers       []string `protobuf:"bytes,61,rep,name=readers,proto3" json:"readers,omitempty"`
+	SecondInputs  []string `protobuf:"bytes,300,rep,name=second_inputs,json=secondInputs,proto3" json:"second_inputs,omitempty"` // as NAME=SOURCE
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2948,6 +2949,13 @@ func (x *Code) GetOwner() string {
 func (x *Code) GetReaders() []string {
 	if x != nil {
 		return x.Readers
+	}
+	return nil
+}
+
+func (x *Code) GetSecondInputs() []string {
+	if x != nil {
+		return x.SecondInputs
 	}
 	return nil
 }
@@ -5582,7 +5590,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\asame_as\x18\x04 \x01(\tR\x06sameAs\x12\x12\n" +
 	"\x04more\x18\x05 \x01(\x04R\x04more\x12\x14\n" +
 	"\x05files\x18\x06 \x03(\x04R\x05files\x12\x16\n" +
-	"\x06copies\x18\a \x01(\bR\x06copies\"\xf9\x01\n" +
+	"\x06copies\x18\a \x01(\bR\x06copies\"\x9f\x02\n" +
 	"\x04Code\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
 	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +
@@ -5593,7 +5601,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tcommitted\x18\a \x01(\rR\tcommitted\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x14\n" +
 	"\x05owner\x18< \x01(\tR\x05owner\x12\x18\n" +
-	"\areaders\x18= \x03(\tR\areaders\"\xa8\x01\n" +
+	"\areaders\x18= \x03(\tR\areaders\x12$\n" +
+	"\rsecond_inputs\x18\xac\x02 \x03(\tR\fsecondInputs\"\xa8\x01\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01\x12\x17\n" +

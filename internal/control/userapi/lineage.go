@@ -257,6 +257,9 @@ func codeOf(v *queue.View) *api.Code {
 	}
 	if !spec.GetPrivate() {
 		code.Command, code.Merge = spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()
+		for _, in := range spec.SecondInputs() {
+			code.SecondInputs = append(code.SecondInputs, in.Typed())
+		}
 	}
 	return code
 }
