@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -51,7 +52,7 @@ func TestPartialResultsHaveEachStepOnceWhileNodesFail(t *testing.T) {
 		return steps, done
 	}
 	kept, most, fired := t.TempDir(), 0, 0
-	g.Eventually("the task is done", func() bool {
+	waittest.Within(t, 5*time.Minute, "the task is done", func() bool {
 		look(t.TempDir())
 		steps, done := look(kept)
 		if steps < most {

@@ -96,7 +96,11 @@ func (t *tally) addJob(j job) {
 			continue
 		}
 		t.finish(j, p.First, p.End, finishedEntries(p.Earlier, api.Outcome_OUTCOME_PIECE_DONE))
-		t.timed, t.timedS, parts = t.timed+j.stands*t.work(j, p.First, p.End), t.timedS+j.stands*parts[0].GetRanS(), parts[1:]
+		// A few short ranges are mostly the program's start.
+		if work, ranS := t.work(j, p.First, p.End), parts[0].GetRanS(); !t.byEntries || p.End-p.First >= api.EntrySteps/2 || ranS > 60 {
+			t.timed, t.timedS = t.timed+j.stands*work, t.timedS+j.stands*ranS
+		}
+		parts = parts[1:]
 	}
 }
 

@@ -30,6 +30,7 @@ type Sizer struct {
 	least, last Run
 	warming     Run           // the latest
 	start       time.Duration // what a run costs however few its entries; zero until two runs differ enough to tell
+	told        bool          // they have
 }
 
 // Observe takes note of a finished run.
@@ -44,6 +45,7 @@ func (s *Sizer) Observe(r Run) {
 	}
 	if few, many := order(s.least, r); few.Entries > 0 && many.Entries >= 2*few.Entries {
 		each := float64(many.Took-few.Took) / float64(many.Entries-few.Entries)
+		s.told = true
 		s.start = max(min(few.Took-time.Duration(each*float64(few.Entries)), few.Took, many.Took), 0)
 	}
 	if s.least.Entries == 0 || r.Entries <= s.least.Entries {
@@ -93,8 +95,8 @@ func (s *Sizer) WantEarly(age time.Duration) int64 {
 	}
 	aim := max(time.Second, age/3, startShare*s.start, perByte*time.Duration(min(s.least.Output, s.last.Output)))
 	want := float64(s.last.Entries) * float64(aim) / float64(s.last.Took)
-	if s.last.Warming || s.last == s.least { // its time may be all start
-		want = max(want, 2.5*float64(s.last.Entries))
+	if !s.told { // its time may be all start
+		want = max(want, 3*float64(s.last.Entries))
 	}
 	return int64(min(max(want, 1), rootfile.MaxEntries))
 }
@@ -106,3 +108,6 @@ func (s *Sizer) WarmUp() time.Duration {
 	}
 	return max(s.warming.Took-s.last.scaled(s.warming.Entries), 0)
 }
+
+// Start is what a run costs however few its entries, if that is known.
+func (s *Sizer) Start() (time.Duration, bool) { return s.start, s.told }

@@ -69,3 +69,8 @@ func (c Counted) IsPart(step, end int) bool {
 	first, last := c.Between(step, end)
 	return first < last && last-first < c.Entries+c.LeftOut
 }
+
+// IsTrial reports whether the steps from step up to end are a small part of the input, and a sizer chose them.
+func (c Counted) IsTrial(step, end int) bool {
+	return c.Covers(step) && c.PerRun == 0 && end-step < c.Steps/10
+}
