@@ -353,7 +353,7 @@ type AttemptID struct {
 	Job     uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
 	Attempt uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // each piece counts its own, on from those of the piece that it was cut from
 	Piece   uint32                 `protobuf:"varint,4,opt,name=piece,proto3" json:"piece,omitempty"`     // the first step that it runs: 0 for a whole job, and the job's number of steps for a merge of pieces
-	// Set if a relay started it from its region's stock. It is random, since the leader and each relay may use the same attempt number.
+	// Set if a relay started it from its region's stock. Its upper half is random, as attempt then is, and its lower half is the Ticket's attempt.
 	Handout       uint64 `protobuf:"fixed64,5,opt,name=handout,proto3" json:"handout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

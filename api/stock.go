@@ -30,3 +30,9 @@ func (s *Stock) Add(task uint64, job uint32) {
 func (n *Needs) Takes() resource.Vector {
 	return n.GetResources().Vector().Max(resource.Vector{Cores: 1})
 }
+
+// NewHandout names a run of a ticket. No two relays can agree on a count, so the name has 62 random bits.
+// Thirty are in its number, which is all that a program sees, and which is past any that a leader gives.
+func NewHandout(ticket *AttemptID, random uint64) *AttemptID {
+	return &AttemptID{Task: ticket.GetTask(), Job: ticket.GetJob(), Attempt: 1<<30 | uint32(random>>34), Handout: random<<32 | uint64(ticket.GetAttempt())}
+}

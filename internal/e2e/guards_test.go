@@ -36,7 +36,7 @@ func guards(t *testing.T) map[string]guard {
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Replicas": central("origin"), "Custody.Tombstones": central("store"), "Custody.DropCopies": central("store"),
 		"Outputs": central("user admin"), "Outputs.Whereabouts": central("store"),
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
-		"Dispatch": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
+		"Dispatch": central("relay"), "Stocks": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Handouts": {"r0-relay-0", auth.Relay, "cache"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
 		"Tail": {"store-0", auth.Store, "matchmaker"}, "Tail.Look": {"store-0", auth.Store, ""}, "Tail.Fetch": {"store-0", auth.Store, ""}, // these take only the authority's pass
 	}

@@ -139,7 +139,13 @@ func (b *backlog) waitingUnits(j *queue.Job, first, end uint32) (units []schedul
 		pieces = without(pieces, a)
 	}
 	for _, p := range pieces {
-		units = append(units, b.withStores(b.waitingUnit(id.Task, p)))
+		u := b.withStores(b.waitingUnit(id.Task, p))
+		if u.Untried = len(j.Earlier) == 0 && p.Whole(); u.Untried {
+			if regions, err := j.Task.StockedIn(id.Job); b.check(err) && len(regions) > 0 {
+				u.Region = regions[len(regions)-1]
+			}
+		}
+		units = append(units, u)
 	}
 	return units
 }

@@ -32,6 +32,11 @@ type attempt struct {
 	listed     bool      // in the pilot's newest request
 	stall      health.Stall
 
+	vouchedUntil float64 // a relay has lately seen it, so it is not given up before this
+	parked       bool    // its output is on its region's caches
+	carrier      string  // the relay that takes that to the stores
+	carriedUntil float64
+
 	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
 
 	phase       api.Held_Phase
@@ -43,11 +48,11 @@ type attempt struct {
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {
-	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece()}, Attempt: id.GetAttempt()}
+	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece()}, Handout: id.GetHandout(), Attempt: id.GetAttempt()}
 }
 
 func wireID(id schedule.AttemptID) *api.AttemptID {
-	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: id.Attempt}
+	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: id.Attempt, Handout: id.Handout}
 }
 
 // follow takes the queue's changes, and the jobs that were read ahead for them.
@@ -86,6 +91,9 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		a.returned = true // only that leader knew
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.pins.inherited[p.region] = append(r.pins.inherited[p.region], id)
+		if run.Handout() {
+			returns{r}.adopted(a)
+		}
 	} else {
 		r.backlog.answered(a)
 		r.pins.pinRedone(a)

@@ -12,7 +12,7 @@ const (
 	silentLeases = 5
 	// hangupLeases is how long it lasts after its connection broke. A pilot that lives is back long before that.
 	hangupLeases = 1.0 / 2
-	// orphanLeases is how long after a pilot was last heard its attempts are given up even if nobody else has taken them.
+	// orphanLeases is how long after a pilot was last heard its attempts are given up even if nobody else has taken them, while its region is heard.
 	orphanLeases = 5
 )
 
@@ -61,9 +61,9 @@ func (r *reconciler) checkLease(p *pilot) {
 		if p.health.RestsAt(p.checked) {
 			r.recount(p)
 		}
-	case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
+	case r.now >= (returns{r}).hopeUntil(p):
 		for _, a := range p.attempts {
-			if a.logged {
+			if a.logged && r.now >= a.vouchedUntil {
 				r.abort(a, api.Cause_CAUSE_LOST, "its pilot fell silent")
 			}
 		}
@@ -124,7 +124,7 @@ func (r *reconciler) orphan(p *pilot) {
 }
 
 func (r *reconciler) orphanAttempt(a *attempt) {
-	if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
+	if !a.logged || a.ending || r.orphans[a.id.JobID] == a || r.now < a.vouchedUntil {
 		return
 	}
 	if a.rival != nil { // its job has been bound elsewhere already. If that attempt is ending, the next call finds a alone.
@@ -145,6 +145,9 @@ func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 		spec := r.backlog.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
 		spec.CutFrom = spec.End // its place is taken as a whole
 		spec.Done = max(spec.Done, a.usage.GetSavedS())
+		if a.pilot.expired && a.pilot.hungUp == 0 {
+			spec.Region = a.pilot.region
+		}
 		if a.stall.Sites != nil {
 			tag := api.SitesTag(a.stall.Sites)
 			r.backlog.admitJobSites(a.id.Task, &api.Needs{Tags: []string{tag}})

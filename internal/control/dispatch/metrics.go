@@ -6,15 +6,16 @@ import (
 )
 
 type metrics struct {
-	bound, raced, expired, stranded, panics prometheus.Counter
-	ended                                   *prometheus.CounterVec
-	turns                                   prometheus.Histogram
+	bound, stocked, raced, expired, stranded, panics prometheus.Counter
+	ended                                            *prometheus.CounterVec
+	turns                                            prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
 	with := promauto.With(registry)
 	return &metrics{
 		bound:    with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_bound_total", Help: "Attempts bound by this matchmaker."}),
+		stocked:  with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_stocked_total", Help: "Jobs that were logged as in a region's stock."}),
 		raced:    with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_raced_total", Help: "Attempts that were started beside a straggler."}),
 		expired:  with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_leases_expired_total", Help: "Leases that ran out while their pilots held attempts."}),
 		stranded: with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_stranded_total", Help: "Tasks whose waiting jobs the scheduler had forgotten. Any is a bug."}),

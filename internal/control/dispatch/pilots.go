@@ -156,8 +156,8 @@ func (r *reconciler) reconcile(p *pilot) {
 	reply := answer{incarnation: p.id, session: p.session, response: &api.SyncResponse{Seq: p.request.GetSeq(), Peeks: p.settlePeeks()}}
 	for _, a := range p.attempts {
 		switch {
-		case a.listed || !a.logged || a.ending:
-		case a.seen:
+		case a.listed || !a.logged || a.ending || r.now < a.vouchedUntil:
+		case a.seen || a.id.Handout != 0:
 			r.abort(a, api.Cause_CAUSE_LOST, "its pilot dropped it without a report")
 		case p.request.GetLeaving() || p.health.Troubled():
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
@@ -218,9 +218,10 @@ func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 	if slices.Contains(p.over, attemptID(id)) {
 		return true
 	}
-	if !p.doubting {
+	if !p.doubting && (r.Known(queue.Nights) || !slices.ContainsFunc(mentioned(p.request), func(id schedule.AttemptID) bool { return id.Handout != 0 })) {
 		p.doubting = true
 		asked := mentioned(p.request)
+		returns{r}.adoptFrom(p)
 		r.log(&queue.Op{}, func(accepted bool) {
 			p.doubting = false
 			if accepted {

@@ -30,7 +30,7 @@ func (r races) remedy() {
 // rival describes the attempt that would race one that is live, if any may.
 func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 	a := r.attempts[id]
-	if !r.Known(queue.Nights) || !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 {
+	if !r.Known(queue.Nights) || !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 || id.Handout != 0 {
 		return u, false
 	}
 	j := r.job(id.JobID)

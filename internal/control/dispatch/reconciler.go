@@ -27,6 +27,7 @@ type reconciler struct {
 	health    *health.Grid
 	foresight *foresight
 	rations   rations
+	stocks    *schedule.Stocks
 
 	attempts  map[schedule.AttemptID]*attempt
 	orphans   map[schedule.JobID]*attempt // live in the log, but offered to other pilots
@@ -70,6 +71,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}
 	s, err := schedule.New(g.scheduleConfig(), source{r.backlog, r.caches})
 	r.sched, r.sites.sched, r.backlog.sched, r.pins.sched, r.caches.sched = s, s, s, s, s
+	r.stocks = s.Stocks()
 	r.foresight = &foresight{generation: g, sched: s.Ahead(), nudged: make(chan struct{}, 1)}
 	return r, err
 }
@@ -203,6 +205,7 @@ func (r *reconciler) sweep() {
 	r.sites.drain()
 	r.sites.sweep()
 	r.sweepRelays()
+	returns{r}.sweep()
 	r.caches.sweep()
 	r.backlog.sweep()
 	nodes := r.Nodes()

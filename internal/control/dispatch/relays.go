@@ -21,8 +21,9 @@ import (
 
 // contact is when a relay, or any relay of a region, was heard.
 type contact struct {
-	heard float64
-	back  float64 // when it was last heard after a silence
+	heard  float64
+	back   float64 // when it was last heard after a silence
+	pushed bool    // of a region: its relays have returned what they saw before this leader
 }
 
 // silent relies on relays' pulling again four times a lease.
@@ -100,6 +101,7 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 	s.vetReports(ctx, req.GetAsks())
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
+		returns{r}.pushed(auth.Caller(ctx).GetRegion())
 		for _, a := range req.GetAsks() {
 			r.hear(rel, a)
 		}
@@ -140,7 +142,7 @@ func (s *Service) vet(report *api.Report) {
 			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()
 		}
 	}
-	report.Stored = stored
+	report.Stored, report.Parked = stored, nil
 }
 
 // Pull implements api.DispatchHandler.

@@ -37,7 +37,7 @@ type Config struct {
 	Kept func(context.Context) error
 }
 
-// Service implements the Dispatch, Warmth and Demand services.
+// Service implements the Dispatch, Stocks, Warmth and Demand services.
 type Service struct {
 	cfg     Config
 	metrics *metrics
@@ -63,6 +63,8 @@ func New(cfg Config) *Service {
 func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api.Role)) {
 	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(maxRequest))
 	path, h := api.NewDispatchHandler(s, options)
+	handle(path, h, api.Role_ROLE_RELAY)
+	path, h = api.NewStocksHandler(stocks{s}, options)
 	handle(path, h, api.Role_ROLE_RELAY)
 	path, h = api.NewWarmthHandler(s, options)
 	handle(path, h, api.Role_ROLE_CACHE)

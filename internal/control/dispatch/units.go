@@ -120,6 +120,9 @@ func (a *attempt) unit(j *queue.Job) schedule.Job {
 	if u.ID = a.id; a.rival != nil {
 		u.Rival = a.rival.id.Attempt
 	}
+	if a.id.Handout != 0 { // a part is named by its attempt's number alone
+		u.CutFrom = u.End
+	}
 	return u
 }
 

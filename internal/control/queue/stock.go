@@ -50,6 +50,16 @@ func (v *View) StockedIn(job uint32) (regions []string, err error) {
 	return regions, err
 }
 
+// Untried reports whether a job waits, and has never had an attempt.
+func (v *View) Untried(job uint32) (bool, error) {
+	st, err := v.state(job)
+	if err != nil || st.phase() != waiting {
+		return false, err
+	}
+	h, err := v.history(job, st)
+	return len(h.GetRuns()) == 0, err
+}
+
 // Handout reports whether a relay started the attempt.
 func (r *Run) Handout() bool { return r.GetAttempt().GetId().GetHandout() != 0 }
 
@@ -101,7 +111,7 @@ func (s stocking) adopt(c *Adopt, b *Batch) {
 		t = s.endedTask(id.GetTask())
 		s.Get(jobsKey(t.ID).U32(job), h)
 	}
-	if h.index(id) >= 0 || id.GetAttempt()-t.progress.GetAttemptFloor()-1 >= MaxHandouts {
+	if h.index(id) >= 0 || uint32(id.GetHandout()) != t.progress.GetAttemptFloor()+1 {
 		return
 	}
 	if h.handouts() >= MaxHandouts {
@@ -173,7 +183,7 @@ func (s stocking) admit(t *task, h *History, run *Run, r *api.Report) {
 		}
 	}
 	s.forgetPieces(t, job, h)
-	h.Runs, h.LastAttempt, h.Reason = append(h.Runs, run), max(h.GetLastAttempt(), a.GetId().GetAttempt()), ""
+	h.Runs, h.Reason = append(h.Runs, run), ""
 	t.progress.FirstStartMs = min(cmp.Or(t.progress.GetFirstStartMs(), s.now), a.GetStartedMs())
 	s.store(t, job, h, running)
 	s.feed.add(Change{Kind: JobWithdrawn, Task: t.Task, Job: job})
@@ -191,7 +201,7 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 	if flaw(r, a) != "" {
 		r.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
 	}
-	a.Outcome, a.Cause, a.ExitCode, a.Reason, a.Usage, a.EndedMs = r.GetOutcome(), retry.CauseOf(r), r.GetExitCode(), clip(r.GetReason()), r.GetUsage(), s.now
+	a.Outcome, a.Cause, a.ExitCode, a.Reason, a.Usage = r.GetOutcome(), retry.CauseOf(r), r.GetExitCode(), clip(r.GetReason()), r.GetUsage()
 	a.EndedMs = min(a.GetStartedMs()+int64(wallSeconds(a)*1000)+1, s.now)
 	a.Outlived = at != waiting && at != held || len(h.GetPieces()) > 0 || !(a.GetUsage().GetSavedS() > h.GetSavedS()) || retry.CostsTry(a.GetOutcome())
 	savedBefore := a.GetUsage().GetSavedS()
@@ -200,7 +210,7 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 	}
 	s.account(t, run, savedBefore)
 	s.tombstone(api.AttemptObject(a.GetId()))
-	h.Runs, h.LastAttempt = append(h.Runs, run), max(h.GetLastAttempt(), a.GetId().GetAttempt())
+	h.Runs = append(h.Runs, run)
 	s.Put(jobsKey(t.ID).U32(job), h)
 	s.noteHistory(t, job)
 	if at == waiting && len(h.GetPieces()) == 0 {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/node/nodetest"
 )
 
@@ -39,7 +40,7 @@ func TestARelayNamesTheFilesOfItsBindingsAndHowFarBackItCan(t *testing.T) {
 }
 
 func TestABindingIsRecordedBeforeItsPilotHasIt(t *testing.T) {
-	r := &relay{node: nodetest.New(t, &api.Settings{LeaseS: 3600}).Matchmaker, polls: map[uint64]*poll{}, handed: &handouts{start: time.Now()}}
+	r := &relay{node: nodetest.New(t, &api.Settings{LeaseS: 3600}).Matchmaker, polls: map[uint64]*poll{}, handed: &handouts{start: time.Now()}, ledger: stock.Open(nil)}
 	var named *api.HandedResponse
 	req := &api.SyncRequest{Incarnation: 7, HoldS: 3600, DirectoryEpoch: math.MaxInt64, Machine: &api.Machine{Total: &api.Resources{Cores: 1}}}
 	r.hold(&api.Claims{}, req, func(*api.SyncResponse, error) {

@@ -1,21 +1,24 @@
 // Package relay holds a region's pilots' long polls and carries them to the leader in batches,
 // so that the leader has a few connections per region instead of one per pilot.
 //
-// A relay decides nothing. Beyond what a pilot's next request replaces, it keeps only which files its bindings have lately named.
+// While a leader answers, a relay decides nothing. While none does, it starts jobs from the region's stock and keeps pilots' reports: see package stock.
 package relay
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
+	mathrand "math/rand/v2"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
@@ -33,12 +36,21 @@ type relay struct {
 	renew   chan struct{} // likewise for renewals
 	handed  *handouts
 
+	stocks    api.StocksClient
+	keeper    uint64 // names this run to pilots
+	began     time.Time
+	changed   chan struct{} // the ledger has changes for the disk
+	toReturn  chan struct{} // it may have news for the leader
+	handedOut prometheus.Counter
+
 	mu         sync.Mutex
 	polls      map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
 	due        [lanes][]*poll   // to be pushed
 	hangups    []*poll          // whose pilots have hung up, and the leader has yet to be told
 	generation uint64
 	heard      time.Time // when a pull last returned
+	ledger     *stock.Ledger
+	owed       chan struct{} // if set, it is closed once the leader has all the ledger's sightings
 }
 
 // A poll is one request that a pilot waits on.
@@ -62,7 +74,20 @@ func Serve(ctx context.Context, n *node.Node) error {
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
 		handed:  loadHandouts(n.Dir, n.Log),
+
+		stocks: api.NewStocksClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
+		keeper: mathrand.Uint64() | 1, began: time.Now(), ledger: stock.Open(readLedger(n.Dir)),
+		changed: make(chan struct{}, 1), toReturn: make(chan struct{}, 1),
+		handedOut: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{Name: "tess_relay_handouts_total", Help: "Attempts started from the region's stock."}),
 	}
+	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "tess_relay_stock_jobs", Help: "Jobs that this relay could start with no leader."},
+		func() float64 {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			tickets, _ := r.ledger.Size()
+			return float64(tickets)
+		}))
 	path, handler := api.NewHandoutsHandler(r.handed)
 	n.Handle(path, handler, auth.Relay, api.Role_ROLE_CACHE)
 	n.Handle(relayconn.Path, relayconn.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
@@ -74,7 +99,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 			return float64(len(r.polls))
 		}))
 	// With several calls under way, nothing waits a round trip for the one before it.
-	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
+	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull,
+		r.restock, r.watch, r.returnSightings, r.writeLedger)
 }
 
 // call is the relayconn.Handler. A connection may outlast a session, or its site's token, so each call is checked.
@@ -117,6 +143,7 @@ func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Do
 	}
 	p.timer = time.AfterFunc(wait, func() { r.release(p, false) })
 	r.polls[req.Incarnation] = p
+	r.attend(p)
 	r.enqueue(p)
 	return func() { r.release(p, true) }
 }
@@ -126,6 +153,9 @@ func (r *relay) answer(p *poll, resp *api.SyncResponse) {
 	claims, req := p.ask.Pilot, p.ask.Request
 	delete(r.polls, req.Incarnation)
 	p.timer.Stop()
+	if resp.LeaderSilent = r.silent(); r.ledger.Opened() {
+		resp.Keeper = r.keeper
+	}
 	if dir := r.node.Directory(); dir.GetEpoch() > req.DirectoryEpoch {
 		resp.Directory = dir.ForPilots(claims.Region)
 	}
@@ -147,9 +177,10 @@ func (r *relay) release(p *poll, hungUp bool) {
 	if r.polls[req.Incarnation] != p {
 		return
 	}
-	r.answer(p, &api.SyncResponse{LeaderSilent: time.Since(r.heard) > r.node.Directory().Lease()/2})
+	r.answer(p, &api.SyncResponse{})
 	if hungUp {
-		if p.queued { // the hangup waits for its request, which may be among the renewals
+		r.keep(p.ask, req.Reports) // the leader may have gone too
+		if p.queued {              // the hangup waits for its request, which may be among the renewals
 			r.due[asking] = append(r.due[asking], p)
 		}
 		r.hangups = append(r.hangups, p)

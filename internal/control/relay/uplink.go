@@ -49,7 +49,7 @@ func laneOf(req *api.SyncRequest) int {
 
 // enqueue makes p due. The caller holds r.mu.
 func (r *relay) enqueue(p *poll) {
-	if p.queued {
+	if p.queued || p.alone() {
 		return
 	}
 	p.queued = true
@@ -160,8 +160,17 @@ func (r *relay) send(ctx context.Context, b batch, failures int) int {
 	for _, p := range b.polls {
 		req.Asks = append(req.Asks, p.ask)
 	}
+	r.mu.Lock()
+	owed, unsure := r.owed, r.silent() && r.ledger.Opened()
+	r.mu.Unlock()
+	if owed != nil { // or the leader would bind jobs again that the region has run
+		sleep(ctx, r.node.Directory().Lease()/2, owed)
+	}
 	call, cancel := r.deadline(ctx)
 	defer cancel()
+	if unsure { // only a pull may find the leader again
+		cancel()
+	}
 	if _, err := r.leader.Push(call, req); err == nil {
 		failures = 0
 	} else {
@@ -223,17 +232,29 @@ func (r *relay) deliver(resp *api.PullResponse) {
 		signal(r.handed.noLeader)
 		return
 	}
-	r.heard = time.Now()
+	wasSilent := r.silent()
+	if _, sightings := r.ledger.Size(); r.owed == nil && (wasSilent && r.ledger.Opened() || sightings > 0 && resp.Generation != r.generation) {
+		r.owed = make(chan struct{})
+	}
+	if r.heard = time.Now(); r.owed != nil {
+		signal(r.toReturn)
+	}
 	for _, a := range resp.Answers {
 		// An answer to an older request is still true, and saves the pilot a round trip.
 		if p := r.polls[a.Incarnation]; p != nil && a.Response != nil {
 			r.handed.record(a.Response.Bindings)
+			for _, b := range a.Response.Bindings {
+				r.ledger.Drop(b.GetId())
+			}
 			r.answer(p, a.Response)
 		}
 	}
-	if resp.Generation != r.generation {
+	if resp.Generation != r.generation || wasSilent {
 		r.generation = resp.Generation
 		for _, p := range r.polls {
+			if p.alone() {
+				r.answer(p, &api.SyncResponse{})
+			}
 			r.enqueue(p)
 		}
 	}

@@ -37,6 +37,7 @@ type Scheduler struct {
 	inputs   int                      // of the jobs in the window
 	sweep    sweep
 	races    races
+	stocks   Stocks
 	review   float64 // when the periodic review is next due
 }
 
@@ -46,6 +47,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		state: state.NewGrid(source), tasks: map[uint64]*state.Task{}, jobs: map[jobNumber]*state.Job{}, runs: map[AttemptID]*state.Run{},
 		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{},
 	}
+	s.stocks = Stocks{s: s, aside: map[JobID]*asideJob{}}
 	s.stager = staging.New(s.state)
 	s.ahead = ahead.New(s.stager)
 	s.matcher = matching.New(s.stager)
@@ -85,6 +87,7 @@ func (s *Scheduler) Advance(now float64) {
 	s.review = g.Now + max(g.Config.Lease/reviewsPerLease, min(g.Length/100, g.Config.Lease))
 	g.ReviewShares()
 	g.ReviewLimits()
+	s.stocks.review()
 	for _, site := range g.Sites {
 		site.Update(g.Now, g.AssumedLife())
 	}
@@ -111,7 +114,8 @@ func (s *Scheduler) Due() float64 {
 // Match gives free pilots work. The attempts count as running until they are ended, also if the
 // queue refuses them. If more is true, Match should be called again at once.
 func (s *Scheduler) Match() (bound []Binding, more bool) {
-	more = s.fill()
+	more = s.stocks.clear()
+	more = s.fill() || more
 	if s.stager.Greeting() {
 		s.rebalanceIfChanged()
 		s.stager.Greet(s.place)

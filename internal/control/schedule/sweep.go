@@ -116,6 +116,7 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	s.state.Forgive(j)
 	s.stager.ReviewJob(j)
 	s.place(j)
+	s.stocks.consider(j)
 	for i, sp := range j.Spots {
 		if sp.Lane != nil && avoided { // it may have stopped waiting for another machine
 			s.state.Regions[i].Stir()

@@ -52,7 +52,7 @@ func (s *Scheduler) Reread(task uint64) {
 // HasWaiting reports whether an open task has units in the window, or jobs that have yet to be read.
 func (s *Scheduler) HasWaiting(task uint64) bool {
 	t := s.tasks[task]
-	return len(t.Waiting) > 0 || t.Outside > 0
+	return len(t.Waiting) > 0 || t.Outside > 0 || t.Aside > 0
 }
 
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
@@ -74,7 +74,7 @@ func (s *Scheduler) CloseTask(id uint64) {
 func (s *Scheduler) Offer(spec Job) {
 	if t := s.tasks[spec.ID.Task]; t != nil && s.runs[spec.ID] == nil {
 		s.withdraw(spec.ID.JobID, func(j *state.Job) bool { return overlaps(j, spec) })
-		s.admit(s.newJob(t, spec))
+		s.stocks.enter(t, spec)
 	}
 }
 
@@ -82,9 +82,9 @@ func overlaps(j *state.Job, spec Job) bool {
 	return j.ID.Piece == spec.ID.Piece || j.ID.Piece < spec.End && spec.ID.Piece < j.End
 }
 
-// Offers reports whether a unit is in the window.
+// Offers reports whether a unit is in the window, or set aside.
 func (s *Scheduler) Offers(id JobID) bool {
-	return s.find(id, func(j *state.Job) bool { return j.ID.Piece == id.Piece }) != nil
+	return s.find(id, func(j *state.Job) bool { return j.ID.Piece == id.Piece }) != nil || s.stocks.SetAside(id)
 }
 
 // Withdraw forgets a unit that no longer waits.
@@ -98,6 +98,7 @@ func (s *Scheduler) WithdrawJob(task uint64, number uint32) {
 }
 
 func (s *Scheduler) withdraw(id JobID, which func(*state.Job) bool) {
+	s.stocks.withdraw(id)
 	for j := s.find(id, which); j != nil; j = s.find(id, which) {
 		s.drop(j)
 	}
@@ -137,7 +138,7 @@ func (s *Scheduler) fill() (more bool) {
 			if crowded || len(own.Class.Shapes) == 0 {
 				s.state.Postpone(own, state.Span{Task: sp.Task, From: j.ID.Job, To: j.ID.Job + 1})
 			} else {
-				s.admit(s.newJob(sp.Task, j))
+				s.stocks.enter(sp.Task, j)
 			}
 		}
 	}
@@ -157,7 +158,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		Need:  state.Size{Resources: spec.Needs.Max(f.Class.Slot), MachineDisk: t.MachineDisk(spec.Needs.Disk), Time: spec.Needs.Time},
 		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room, Sparse: spec.Sparse},
 		Done:  spec.Done, Avoid: spec.Avoid, AvoidsUntil: spec.AvoidsUntil, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
-		Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
+		Untried: spec.Untried, Starved: spec.Starved, Outgrew: spec.Outgrew, Missed: spec.Missed, ReturnLeases: spec.ReturnLeases,
 	}
 	j.Columns = g.Selection(j)
 	if !g.Planned() || j.Copies() {
@@ -238,6 +239,7 @@ func (s *Scheduler) drop(j *state.Job) {
 	g.Unreserve(j)
 	j.Unpost()
 	s.stager.Dropped(j)
+	s.stocks.dropped(j)
 	s.countWaiting(j, -1)
 	g.Unindex(j)
 	j.Homing, j.Waiting = false, false

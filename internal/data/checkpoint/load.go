@@ -61,6 +61,9 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 			from.handout = resume[n].GetHandout()
 		}
 		loaded, err := c.load(ctx, capability, from.id(), resume[:n], dir)
+		if err == nil && from.handout != id.GetHandout() { // it is stored again beside id's own saves, and must come before them
+			loaded.Attempt = id.GetAttempt() - 1
+		}
 		if resume = resume[n:]; len(resume) == 0 || !errors.Is(err, ErrNone) {
 			return loaded, err
 		}

@@ -35,7 +35,7 @@ type setup struct {
 // findFolders notes what a sandbox must show of the machine's own folders.
 func (s *setup) findFolders() error {
 	s.tenant = sandbox.Tenant{User: s.b.GetUser(), Mounts: map[string]string{}}
-	copies := s.b.GetProgram().StreamsUnasked() && s.b.GetId().GetAttempt() > 1 // the first may have been held up, and so might this
+	copies := s.b.GetProgram().StreamsUnasked() && s.b.GetId().GetAttempt() > 1 && s.b.GetId().GetHandout() == 0 // the first may have been held up, and so might this
 	s.tenant.Fuse = s.b.GetProgram().StreamsFiles() && !copies && len(s.b.GetInputs()) > 0 && s.runner.cfg.Sandboxes.Fuse() == nil
 	for _, tag := range s.b.GetNeeds().GetTags() {
 		repo, wanted := strings.CutPrefix(tag, api.CVMFSTag)

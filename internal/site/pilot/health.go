@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,6 +20,8 @@ import (
 // health finds out whether a pilot that is alive gets nowhere: its disk hangs, or no store answers it.
 // The leader then gives it no work, and has others run the attempts that are stuck. The zero health is sound.
 type health struct {
+	mayPark atomic.Bool // no leader answers, and a relay would keep a report
+
 	mu        sync.Mutex
 	diskHung  bool
 	noStores  bool

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/site/pilot/custody"
 )
 
 var (
@@ -31,6 +32,7 @@ type loop struct {
 	incarnation uint64
 	slots       map[attemptKey]*slot
 	room        *room
+	custody     custody.Custody
 
 	peeks []*api.Peek // to answer in the next request
 
@@ -52,9 +54,10 @@ type loop struct {
 }
 
 type reply struct {
-	seq  uint64
-	resp *api.SyncResponse
-	err  error
+	seq   uint64
+	relay string
+	resp  *api.SyncResponse
+	err   error
 }
 
 func newLoop(p *Pilot) *loop {
@@ -99,10 +102,7 @@ func (l *loop) serve(ctx context.Context) error {
 				return err
 			}
 		case r := <-l.replies:
-			if r.err == nil {
-				l.obey(ctx, r.resp)
-			}
-			if r.seq != l.seq {
+			if !l.hear(ctx, r) {
 				ask = false // the newer request's reply will come
 				continue
 			}
@@ -146,6 +146,7 @@ func (l *loop) ask(ctx context.Context) {
 	}
 	l.peeks = nil
 	l.health.describe(req)
+	l.custody.Amend(req, l.free)
 	fit(req)
 	// Spread, so that pilots that came together do not renew together.
 	hold := lease/3 - rand.N(lease/12+1)
@@ -161,18 +162,19 @@ func (l *loop) ask(ctx context.Context) {
 		}
 	}
 	req.HoldS = hold.Seconds()
-	failures, pause := l.failures, !l.overdue
+	failures, pause := l.failures, !l.overdue && !l.custody.Possible() // a relay that keeps reports holds a request until it has news
 	l.working.Go(func() {
 		if failures > 1 && pause { // the first retry goes to another relay, at once
 			_ = dial.Pause(ctx, failures, min(lease/8, 2*time.Second)) // sync sees the end of ctx
 		}
+		relay := l.uplink.choose()
 		deliver := func(resp *api.SyncResponse, err error) {
 			select {
-			case l.replies <- reply{req.Seq, resp, err}:
+			case l.replies <- reply{req.Seq, relay, resp, err}:
 			case <-ctx.Done():
 			}
 		}
-		deliver(l.uplink.sync(ctx, req, func() { deliver(nil, errOverdue) }))
+		deliver(l.uplink.sync(ctx, relay, req, func() { deliver(nil, errOverdue) }))
 	})
 }
 
@@ -201,10 +203,7 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 		}
 	}
 	for _, b := range resp.GetBindings() {
-		// A leaving pilot turns a binding down by not listing it.
-		if l.slots[keyOf(b.GetId())] == nil && !l.notice.came() {
-			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
-		}
+		l.accept(ctx, b)
 	}
 	for _, trim := range resp.GetTrims() {
 		if s := l.slots[keyOf(trim.GetId())]; s != nil {
@@ -217,10 +216,17 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	}
 }
 
-// mayGo reports whether a leaving pilot holds nothing and has said so, or cannot.
+// accept starts an attempt. A leaving pilot turns it down by not listing it.
+func (l *loop) accept(ctx context.Context, b *api.Binding) {
+	if l.slots[keyOf(b.GetId())] == nil && !l.notice.came() {
+		l.slots[keyOf(b.GetId())] = l.start(ctx, b)
+	}
+}
+
+// mayGo reports whether a leaving pilot holds nothing and has said so, or cannot, or has left all that it holds with its relays.
 func (l *loop) mayGo(r reply) bool {
 	if l.leavingSeq == 0 || len(l.slots) > 0 {
-		return false
+		return l.leavingSeq != 0 && l.entrusted()
 	}
 	return r.err == nil && !r.resp.GetLeaderSilent() || l.failures > 2
 }

@@ -19,6 +19,9 @@ func fit(req *api.SyncRequest) {
 		return
 	}
 	req.Lessons = nil
+	for local := req.GetLocal(); len(local.GetEntrusted()) > 1 && proto.Size(local) > maxRequest/2; {
+		local.Entrusted = local.Entrusted[:len(local.Entrusted)/2]
+	}
 	slices.SortFunc(req.Reports, func(a, b *api.Report) int { return cmp.Compare(proto.Size(a), proto.Size(b)) })
 	for over := proto.Size(req) - maxRequest; over > 0 && len(req.GetReports()) > 0; {
 		last := len(req.GetReports()) - 1

@@ -21,7 +21,7 @@ func didItsWork(report *api.Report) bool {
 // store uploads an attempt's result and notes that in its report. While the stores are away
 // or full, outputs are held for as long as a job may wait; a failure's logs only for a lease.
 func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *storeclient.Letter) {
-	succeeded := didItsWork(report)
+	succeeded, whole := didItsWork(report), report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
 	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
 	defer cancel(nil)
 	if report.GetPart() != nil && !b.GetPiece().GetToStores() && p.cachePart(ctx, b, report.GetPart(), result) {
@@ -34,13 +34,28 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
 	result.ToCentre = report.GetPart() != nil && b.GetPiece().GetToStores()
+	parked := make(chan *api.Parked, 1)
+	parking := time.AfterFunc(p.uplink.lease()/60, func() {
+		defer close(parked)
+		if !whole {
+			return
+		}
+		if where := p.park(ctx, b, result); where != nil {
+			parked <- where
+			cancel(nil)
+		}
+	})
 	stored, err := result.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), func(broke bool) { p.health.noteTry(b.GetId(), broke) })
+	stopped := context.Cause(ctx)
+	if cancel(nil); !parking.Stop() {
+		report.Parked = <-parked
+	}
 	switch {
 	case err == nil:
-		report.Stored = stored
-	case !succeeded:
-	case ctx.Err() != nil:
-		explained(report, job.GridFault(context.Cause(ctx)))
+		report.Stored, report.Parked = stored, nil
+	case !succeeded, report.GetParked() != nil:
+	case stopped != nil:
+		explained(report, job.GridFault(stopped))
 	case errors.Is(err, storeclient.ErrTooLarge):
 		explained(report, job.GridFault(err)).Outcome = api.Outcome_OUTCOME_FAILED
 	default:

@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -11,14 +12,9 @@ import (
 	"example.org/tess/internal/site/job"
 )
 
-type attemptKey struct {
-	task                uint64
-	job, piece, attempt uint32
-}
+type attemptKey = api.AttemptKey
 
-func keyOf(id *api.AttemptID) attemptKey {
-	return attemptKey{id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()}
-}
+func keyOf(id *api.AttemptID) attemptKey { return id.Key() }
 
 // slot is an attempt that the pilot holds, from its binding until its report is settled.
 type slot struct {
@@ -156,7 +152,7 @@ func (s *slot) teach(columns *api.Selection) {
 func (s *slot) finish(report *api.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.report = report
+	s.report, report.Usage = report, s.dated(report.GetUsage())
 	s.tell()
 }
 
@@ -204,5 +200,15 @@ func (s *slot) describe(req *api.SyncRequest) {
 		held.Pace, held.Usage = s.attempt.Pace(), s.attempt.Usage()
 		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil
 	}
+	held.Usage = s.dated(held.GetUsage())
 	req.Held = append(req.Held, held)
+}
+
+// dated adds its start to the usage of a handout, since no leader saw that.
+func (s *slot) dated(u *api.Usage) *api.Usage {
+	if s.binding.GetId().GetHandout() != 0 {
+		u = cmp.Or(u, &api.Usage{})
+		u.StartedMs = s.began.UnixMilli()
+	}
+	return u
 }

@@ -194,12 +194,17 @@ func (u *uplink) relays() []string {
 	return api.Addresses(all)
 }
 
-// sync makes one call. After a failure, or word that the relay has lost the
+func (u *uplink) relayAddresses() []string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.relays()
+}
+
+// sync makes one call, to the relay that choose has returned. After a failure, or word that the relay has lost the
 // leader, the next call goes to another relay. So it does if the answer is
 // overdue, and then late is called while this call goes on: hanging up on a
 // relay that is only slow would tell the leader that the pilot has died.
-func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*api.SyncResponse, error) {
-	address := u.choose()
+func (u *uplink) sync(ctx context.Context, address string, req *api.SyncRequest, late func()) (*api.SyncResponse, error) {
 	if address == "" {
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}

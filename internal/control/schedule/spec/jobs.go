@@ -19,6 +19,7 @@ type JobID struct {
 // AttemptID names one run of a job.
 type AttemptID struct {
 	JobID
+	Handout uint64 // set if a relay started it
 	Attempt uint32
 }
 
@@ -67,6 +68,10 @@ type Job struct {
 	Preempted int
 	// Interrupted counts all the earlier attempts, those included.
 	Interrupted int
+	// Untried says that it is a whole job that has had no attempt.
+	Untried bool
+	// Region, if set, may be running it with no word to the leader: it has it in stock, or has its last attempt.
+	Region string
 	// Rival, in a unit that is adopted, is the number of another live attempt of the same steps. The later of the two races the earlier.
 	Rival uint32
 

@@ -14,6 +14,7 @@ type Task struct {
 	Owner    *User
 	Waiting  []*Job        // those in the window
 	Outside  int           // the jobs in its spans
+	Aside    int           // those that are left to regions which are away
 	spans    []*queuedSpan // in no particular order
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
@@ -84,6 +85,10 @@ type Job struct {
 	Reserved         *Pilot // which is making room for it
 	Sibling          *Job   // the next waiting unit of the same job
 	InWindow, InTask int32
+	Stock            *Region // whose relays may start it
+	InStock          int32
+	Untried          bool // it is a whole job that has had no attempt
+	WasAside         bool // for a region that is away
 	placement
 
 	RanIn  *Region

@@ -19,6 +19,7 @@ type User struct {
 	settled          float64
 	cores            int
 	Running          int
+	Stocked          int  // jobs
 	Capped           bool // has as many jobs running as a user may
 	Tasks            int
 	Pilots           int // that serve only this user

@@ -159,7 +159,7 @@ func (s *Saver) try(current *Save) (hopeless bool, err error) {
 	}
 	id, serial := s.Binding.GetId(), s.serial
 	if v := current.CopyOf; v != nil {
-		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt}, v.Serial
+		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt, Handout: id.GetHandout()}, v.Serial
 	}
 	err = s.Keeper.Save(s.ctx, s.Binding.GetCheckpointCapability(), id, serial, p)
 	return errors.Is(err, checkpoint.ErrTooLarge), err

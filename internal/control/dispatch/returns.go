@@ -1,0 +1,165 @@
+package dispatch
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/stock"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+)
+
+// returns takes what relays have seen while they heard no leader, and tells the scheduler which regions it has yet to hear that from.
+type returns struct{ *reconciler }
+
+// vouchLeases is how long a relay's word keeps an attempt from being given up, and its parked output from being given to another relay.
+const vouchLeases = 2
+
+// Return implements api.StocksHandler.
+func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.ReturnResponse, error) {
+	r, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	if !s.cfg.Known(queue.Nights) {
+		return nil, unavailable(errOldMember)
+	}
+	// A report whose output lacks a second copy comes back as an upload.
+	asks := make([]*api.Ask, len(req.GetSightings()))
+	for i, sighting := range req.GetSightings() {
+		if report := sighting.GetReport(); report.GetParked() == nil && stock.Reported(report) {
+			asks[i] = &api.Ask{Request: &api.SyncRequest{Reports: []*api.Report{report}}}
+		} else if report != nil {
+			report.Fit()
+			report.Stored = nil
+		}
+	}
+	s.vetReports(ctx, asks)
+	verdicts, answer := make([]api.ReturnResponse_Verdict, len(asks)), make(chan bool, 1)
+	r.post(func() {
+		returns{r}.expectOthers()
+		for i, sighting := range req.GetSightings() {
+			returns{r}.take(auth.Caller(ctx), sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
+		}
+		r.log(&queue.Op{}, func(logged bool) { answer <- logged })
+	})
+	if logged, err := await(ctx, r, answer); !logged {
+		return nil, unavailable(cmp.Or(err, errNotLeading))
+	}
+	return &api.ReturnResponse{Verdicts: verdicts}, nil
+}
+
+// take logs what follows from a sighting, and then sets its verdict. With short, its output has yet to get its second copy.
+func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *api.ReturnResponse_Verdict) {
+	report, id := s.GetReport(), attemptID(s.GetReport().GetId())
+	if short {
+		report.Stored, report.Parked = nil, &api.Parked{}
+	}
+	live := func() *attempt {
+		if a := r.attempts[id]; a != nil && a.logged && a.pilot.id == s.GetIncarnation() && a.pilot.name == s.GetPilot().GetName() && a.pilot.site.name == s.GetPilot().GetSite() {
+			return a
+		}
+		return nil
+	}
+	op := &queue.Op{}
+	if a := live(); a == nil {
+		op = r.adoption(s)
+	} else if why := stock.Refusal(r.dir, s, a.task.User); why != "" {
+		r.abort(a, api.Cause_CAUSE_STOPPED, why)
+	} else if report.GetParked() == nil && stock.Reported(report) {
+		r.end(a, &queue.Op{Report: r.attribute(a, report)})
+	}
+	r.log(op, func(logged bool) {
+		a := live()
+		switch {
+		case !logged:
+			return
+		case a == nil || !stock.Reported(report):
+			*verdict = api.ReturnResponse_VERDICT_SETTLED
+		case report.GetParked() != nil && !short && (a.carrier == relay.GetName() || r.now >= a.carriedUntil):
+			*verdict, a.carrier, a.carriedUntil = api.ReturnResponse_VERDICT_CARRY, relay.GetName(), r.now+vouchLeases*r.lease()
+		}
+		if a != nil && report.GetOutcome() != api.Outcome_OUTCOME_LOST {
+			a.vouchedUntil, a.parked = r.now+vouchLeases*r.lease(), a.parked || report.GetParked() != nil
+			r.withdrawOffer(a)
+		}
+	})
+}
+
+// adoption returns what to log for an attempt that is not live. For any but a handout that is nothing.
+func (r returns) adoption(s *api.Sighting) *queue.Op {
+	if id := attemptID(s.GetReport().GetId()); id.Handout != 0 {
+		if j := r.job(id.JobID); j != nil && cmp.Or(s.GetPilot().GetOnlyUser(), j.Task.Info.GetUser()) == j.Task.Info.GetUser() {
+			return stock.Adoption(r.dir, s, j)
+		}
+	}
+	return &queue.Op{}
+}
+
+// adoptFrom logs the handouts that p mentions and the leader has not heard of, as when its relays have lost their ledgers.
+func (r returns) adoptFrom(p *pilot) {
+	adopt := func(report *api.Report) {
+		if id := report.GetId(); id.GetHandout() != 0 && r.own(p, id) == nil && !slices.Contains(p.over, attemptID(id)) {
+			r.log(r.adoption(&api.Sighting{Pilot: p.session, Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), nil)
+		}
+	}
+	for _, h := range p.request.GetHeld() {
+		report := &api.Report{Id: h.GetId(), Usage: h.GetUsage()}
+		if h.GetPhase() == api.Held_PHASE_UPLOADING {
+			report.Parked = &api.Parked{}
+		}
+		adopt(report)
+	}
+	for _, report := range p.request.GetReports() {
+		adopt(report)
+	}
+}
+
+// adopted has the scheduler hear of a handout that has become live.
+func (r returns) adopted(a *attempt) {
+	if p := a.pilot; p.request != nil && !p.expired {
+		r.disenrol(p)
+		p.fresh = true
+	}
+}
+
+// expectOthers is for a relay that has been alone. So may have been any region that this leader has yet to hear from.
+func (r returns) expectOthers() {
+	for _, region := range r.dir.GetLayout().GetRegions() {
+		if c := r.contact[region.GetName()]; c == nil || !c.pushed {
+			r.stocks.SetAway(region.GetName(), true)
+		}
+	}
+}
+
+// pushed is for a relay that passes on requests, which it does only once it has returned what it saw.
+func (r returns) pushed(region string) {
+	r.contact[region].pushed = true
+	r.stocks.SetAway(region, false)
+}
+
+func (r returns) sweep() {
+	for _, region := range r.dir.GetLayout().GetRegions() {
+		switch c := r.contact[region.GetName()]; {
+		case c == nil && r.now > r.lease()/2+dial.MatchmakerSilence.Seconds(), c != nil && c.silent(r.reconciler):
+			r.stocks.SetAway(region.GetName(), true)
+		case c != nil && r.now > c.back+r.lease(): // it may have no pilots left
+			r.pushed(region.GetName())
+		}
+	}
+}
+
+// hopeUntil is when the attempts of a pilot whose lease has run out are given up, even if nobody else has taken their jobs.
+func (r returns) hopeUntil(p *pilot) float64 {
+	longest := p.heard + api.CutLeases*r.lease()
+	if c := r.contact[p.region]; c != nil && !c.silent(r.reconciler) {
+		longest = min(longest, c.back+r.lease())
+	}
+	if p.hungUp > 0 {
+		longest = 0
+	}
+	return max(longest, p.heard+orphanLeases*r.lease(), r.graceUntil)
+}

@@ -1,0 +1,151 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/liveness"
+)
+
+const (
+	// returnsPerLease sets how often the leader is told again of outputs that are still parked.
+	returnsPerLease = 2
+	// carriers is how many parked outputs go to the stores at once.
+	carriers = 16
+	// carryLeases is how long it may be since a parked output could first not be read, before it counts as lost.
+	carryLeases = checkpoint.WaitLeases
+)
+
+// A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
+type returner struct {
+	*relay
+	caches  *checkpoint.Client
+	stores  *storeclient.Client
+	turns   chan struct{} // has a token for each output under way
+	carried sync.Map      // by api.AttemptKey: those that are, or wait for their turn
+	working sync.WaitGroup
+}
+
+func (r *relay) returnSightings(ctx context.Context) error {
+	n := r.node
+	toCaches, toStores := &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_CACHE)}, &http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}
+	defer toCaches.CloseIdleConnections()
+	defer toStores.CloseIdleConnections()
+	rt := &returner{relay: r, stores: storeclient.New(toStores, n.Directory), turns: make(chan struct{}, carriers)}
+	rt.stores.Region = n.Region
+	rt.caches = checkpoint.NewClient(liveness.NewClient(toCaches), rt.stores.HTTP(), n.Region, n.Directory)
+	defer rt.working.Wait()
+	for full := time.Now(); sleep(ctx, n.Directory().Lease()/returnsPerLease, r.toReturn); {
+		r.mu.Lock()
+		owed, led := r.owed, r.generation != 0 && !r.silent()
+		var due []*api.Sighting
+		if led {
+			due = r.ledger.Sightings()
+		}
+		r.mu.Unlock()
+		if !led {
+			continue
+		}
+		if owed != nil || time.Since(full) >= n.Directory().Lease()/returnsPerLease {
+			full = time.Now()
+		} else {
+			due = slices.DeleteFunc(due, rt.carries)
+		}
+		if err := rt.tell(ctx, due, owed != nil); err != nil {
+			signal(r.toReturn)
+		} else if owed != nil {
+			r.change(func() { r.owed = nil })
+			close(owed)
+		}
+		sleep(ctx, max(longestPause, n.Directory().Lease()/60), nil)
+	}
+	return ctx.Err()
+}
+
+func (rt *returner) carries(s *api.Sighting) bool {
+	_, ok := rt.carried.Load(s.GetReport().GetId().Key())
+	return ok && s.GetReport().GetParked() != nil
+}
+
+// tell returns sightings. After a time alone it calls even with none, so that a new leader knows to wait for the other regions'.
+func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) error {
+	for ; len(due) > 0 || anyway; anyway = false {
+		n := 0
+		for bytes := 0; n < min(len(due), maxBatch) && bytes < maxBatchBytes; n++ {
+			bytes += proto.Size(due[n])
+		}
+		call, cancel := rt.deadline(ctx)
+		resp, err := rt.stocks.Return(call, &api.ReturnRequest{Sightings: due[:n]})
+		cancel()
+		if err != nil {
+			return err
+		}
+		rt.change(func() {
+			for i, verdict := range resp.GetVerdicts()[:min(n, len(resp.GetVerdicts()))] {
+				if verdict == api.ReturnResponse_VERDICT_SETTLED {
+					rt.ledger.Settle(due[i])
+				}
+				rt.follow(ctx, due[i].GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY)
+			}
+		})
+		due = due[n:]
+	}
+	return nil
+}
+
+// follow starts or stops the carrying of an output.
+func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) {
+	key := report.GetId().Key()
+	stop, carried := rt.carried.Load(key)
+	if carried && !carry {
+		stop.(context.CancelFunc)()
+	}
+	if carried || !carry {
+		return
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	rt.carried.Store(key, cancel)
+	rt.working.Go(func() {
+		defer cancel()
+		defer rt.carried.Delete(key)
+		stored, err := rt.carry(ctx, report)
+		if ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			rt.node.Log.Warn("a parked output cannot be stored, so its job runs again", "attempt", report.GetId(), "err", err)
+		}
+		rt.change(func() { rt.ledger.Carried(report.GetId(), stored) })
+		signal(rt.toReturn)
+	})
+}
+
+// carry waits for the stores for as long as the leader wants the output, but not so long for the caches.
+func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, err error) {
+	for range carryLeases * looksPerLease {
+		select {
+		case rt.turns <- struct{}{}:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), func(p *parcel.Parcel) (err error) {
+			stored, err = rt.stores.Put(ctx, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
+			return err
+		})
+		<-rt.turns
+		if err == nil || errors.Is(err, checkpoint.ErrLost) || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
+			break
+		}
+	}
+	return stored, err
+}

@@ -1,0 +1,196 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// A region that is away is taken to be working through its stock, and on the attempts that it had. Those jobs leave the window, so
+// that no link or slot is spent on them, and come back only as the other regions run out of work, or when they would end the night.
+
+// graceLeases is how long none comes back.
+const graceLeases = 5
+
+type asideJob struct {
+	*state.Job      // with no inputs
+	unit       *Job // set if it cannot be read from the queue again, since its last attempt is live there
+}
+
+// SetAway says whether a region is out of touch. It is back once the log has what its relays have seen.
+func (ss *Stocks) SetAway(region string, away bool) {
+	g := ss.s.state
+	st := ss.of(g.Region(region))
+	if st.away == away {
+		return
+	}
+	if st.away, st.since = away, g.Now; !away {
+		ss.restore(st)
+	}
+}
+
+func (ss *Stocks) restore(st *stock) {
+	all, g := st.aside, ss.s.state
+	st.aside, st.sorted = nil, 0
+	slices.SortFunc(all, func(a, b *asideJob) int {
+		return cmp.Or(cmp.Compare(a.ID.Task, b.ID.Task), cmp.Compare(a.ID.Job, b.ID.Job))
+	})
+	for _, a := range all {
+		if a.unit != nil {
+			ss.release(a)
+		} else if ss.take(a) {
+			g.Postpone(g.Feed(a.Task, a.Task.Needs), state.Span{Task: a.Task, From: a.ID.Job, To: a.ID.Job + 1})
+		}
+	}
+}
+
+// awaited reports whether the region is away, and may still be at work.
+func (ss *Stocks) awaited(st *stock) bool {
+	return st.away && ss.s.state.Now < st.since+api.CutLeases*ss.s.state.Config.Lease
+}
+
+// enter puts a unit in the window, unless a region that is away may be running it.
+func (ss *Stocks) enter(t *state.Task, unit Job) {
+	s := ss.s
+	if unit.Region == "" {
+		s.admit(s.newJob(t, unit))
+		return
+	}
+	st := ss.of(s.state.Region(unit.Region))
+	if ss.awaited(st) && (unit.Untried || !t.Small()) {
+		a := ss.setAside(st, s.boundJob(t.Task, unit, func(*state.Job) {}))
+		if !unit.Untried {
+			a.unit = new(unit)
+		}
+		return
+	}
+	j := s.newJob(t, unit)
+	if s.admit(j); unit.Untried && !st.away {
+		ss.add(j, st)
+	}
+}
+
+func (ss *Stocks) setAside(st *stock, j *state.Job) *asideJob {
+	ss.withdraw(j.ID.JobID)
+	a := &asideJob{Job: j}
+	st.aside, ss.aside[j.ID.JobID] = append(st.aside, a), a
+	j.Task.Aside++
+	return a
+}
+
+// SetAside reports whether a unit is kept out of the window for a region that is away.
+func (ss *Stocks) SetAside(id JobID) bool { return ss.holds(ss.aside[id]) }
+
+func (ss *Stocks) holds(a *asideJob) bool {
+	return a != nil && ss.aside[a.ID.JobID] == a && ss.s.tasks[a.ID.Task] == a.Task
+}
+
+func (ss *Stocks) withdraw(id JobID) {
+	if a := ss.aside[id]; a != nil {
+		ss.take(a)
+	}
+}
+
+// take forgets a job that was set aside, and reports whether it still waits.
+func (ss *Stocks) take(a *asideJob) (waits bool) {
+	if waits = ss.holds(a); ss.aside[a.ID.JobID] == a {
+		delete(ss.aside, a.ID.JobID)
+		a.Task.Aside--
+	}
+	return waits
+}
+
+func (ss *Stocks) release(a *asideJob) {
+	if !ss.take(a) {
+		return
+	}
+	var units []Job
+	if a.unit != nil {
+		units = []Job{*a.unit}
+	} else {
+		units = ss.s.state.Queue.Waiting(a.ID.Task, a.ID.Job, a.ID.Job+1)
+	}
+	for _, unit := range units {
+		unit.Region = ""
+		ss.s.Offer(unit)
+		if j := ss.s.find(unit.ID.JobID, func(j *state.Job) bool { return j.ID == unit.ID }); j != nil {
+			j.WasAside = true
+			ss.released += j.Need.Cores
+		}
+	}
+}
+
+// clear sets aside a slice of the stocks of regions that are away, and reports whether more is to come.
+func (ss *Stocks) clear() (more bool) {
+	for _, st := range ss.byRegion {
+		for n := 0; st.away && len(st.jobs) > 0; n++ {
+			if n == 4*sliceSize {
+				return true
+			}
+			j := st.jobs[len(st.jobs)-1]
+			ss.s.drop(j)
+			ss.setAside(st, j)
+		}
+	}
+	return false
+}
+
+// review releases what is due.
+func (ss *Stocks) review() {
+	g := ss.s.state
+	for _, st := range ss.byRegion {
+		switch {
+		case !st.away && st.region.Cores > 0:
+			st.since = g.Now
+		case len(st.aside) == 0 || g.Now < st.since+(graceLeases-1)*g.Config.Lease:
+		case !ss.awaited(st):
+			ss.restore(st)
+		default:
+			ss.releaseLate(st)
+			ss.releaseForIdle(st)
+		}
+	}
+}
+
+// releaseLate releases the jobs that could not wait for the other work to end.
+func (ss *Stocks) releaseLate(st *stock) {
+	g := ss.s.state
+	if g.Now < st.judged+g.Length/roundsPerJob {
+		return
+	}
+	st.judged = g.Now
+	for _, a := range st.aside {
+		if g.Estimate(a.Job); float64(a.Urgency) > g.Remaining() {
+			ss.release(a)
+		}
+	}
+}
+
+// releaseForIdle releases as many as there are cores with nothing to do. It begins with tasks' first jobs, since relays begin
+// with their last, and ends with those that were already running.
+func (ss *Stocks) releaseForIdle(st *stock) {
+	idle := 0
+	for _, r := range ss.s.state.Regions {
+		idle += max(r.Idle(), 0)
+	}
+	if len(ss.s.state.Window) == 0 { // so that factories see some demand
+		idle = max(idle, int(ss.s.state.Capacity)-ss.s.state.Cores)
+	}
+	if idle > ss.released && st.sorted < len(st.aside) {
+		slices.SortStableFunc(st.aside, func(a, b *asideJob) int { return cmp.Compare(b.place(), a.place()) })
+		st.sorted = len(st.aside)
+	}
+	for n := len(st.aside); n > 0 && idle > ss.released; n-- {
+		ss.release(st.aside[n-1])
+		st.aside, st.sorted = slices.Delete(st.aside, n-1, n), n-1
+	}
+}
+
+func (a *asideJob) place() float64 {
+	if a.unit != nil {
+		return 1
+	}
+	return float64(a.ID.Job) / float64(a.Task.Jobs)
+}

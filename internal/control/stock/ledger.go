@@ -1,0 +1,300 @@
+package stock
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+const (
+	// maxSightings and maxTicketBytes bound a relay's memory.
+	maxSightings   = 1 << 20
+	maxTicketBytes = 1 << 30
+	// silentLeases is how long a pilot may go unheard before its handouts are started again.
+	silentLeases = 2
+	// roundLeases is past the time in which a pilot that is alone turns to its next relay.
+	roundLeases = 0.5
+)
+
+type jobID struct {
+	task uint64
+	job  uint32
+}
+
+func jobOf(id *api.AttemptID) jobID { return jobID{id.GetTask(), id.GetJob()} }
+
+func (a jobID) compare(b jobID) int {
+	return cmp.Or(cmp.Compare(a.task, b.task), cmp.Compare(a.job, b.job))
+}
+
+// A Ledger is one relay's tickets, and what it has seen of attempts. Its times are in leases, from any start.
+// The messages that it takes and gives are shared, and must not be modified.
+type Ledger struct {
+	opened      bool
+	caughtUp    float64 // from when it may hand out. What it read from its disk may be old, until a leader or all the pilots have spoken.
+	tickets     map[jobID]*api.Ticket
+	ticketBytes int
+	seen        map[jobID][]*sighting // oldest first
+	sightings   int
+	pilots      map[uint64]*pilot // by incarnation
+	counter     *counter          // nil until a handout is asked for, and whenever tickets have come since
+	changes     []*api.LedgerEntry
+}
+
+type sighting struct {
+	*api.Sighting
+	unheard bool // it has been handed out, and its pilot has yet to list it
+}
+
+func (s *sighting) id() *api.AttemptID { return s.GetReport().GetId() }
+func (s *sighting) running() bool {
+	return s.GetReport().GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED
+}
+
+// Reported tells a pilot's last word on an attempt from a relay's own account of it.
+func Reported(r *api.Report) bool {
+	return r.GetOutcome() != api.Outcome_OUTCOME_UNSPECIFIED && r.GetOutcome() != api.Outcome_OUTCOME_LOST
+}
+
+type pilot struct {
+	heard   float64
+	seq     uint64
+	running []*api.AttemptID
+	rest    rest
+}
+
+// Open returns the ledger that some changes have left.
+func Open(changes []*api.LedgerEntry) *Ledger {
+	l := &Ledger{tickets: map[jobID]*api.Ticket{}, seen: map[jobID][]*sighting{}, pilots: map[uint64]*pilot{}}
+	for _, e := range changes {
+		l.apply(e)
+	}
+	l.changes, l.caughtUp = nil, math.Inf(1)
+	return l
+}
+
+// apply makes a change that is to outlast a restart.
+func (l *Ledger) apply(e *api.LedgerEntry) {
+	l.changes = append(l.changes, e)
+	switch {
+	case e.GetOpened():
+		l.opened = true
+	case e.GetTicket() != nil:
+		job := jobOf(e.GetTicket().GetId())
+		l.ticketBytes += len(e.GetTicket().GetBinding()) - len(l.tickets[job].GetBinding())
+		l.tickets[job], l.counter = e.GetTicket(), nil
+	case e.GetDropped() != nil:
+		l.ticketBytes -= len(l.tickets[jobOf(e.GetDropped())].GetBinding())
+		delete(l.tickets, jobOf(e.GetDropped()))
+	case e.GetEnded() != nil:
+		l.see(&sighting{Sighting: e.GetEnded()})
+	case e.GetSettled() != nil:
+		l.forget(e.GetSettled())
+	}
+}
+
+// Changes returns those that have been made since the last call.
+func (l *Ledger) Changes() (changes []*api.LedgerEntry) {
+	changes, l.changes = l.changes, nil
+	return changes
+}
+
+// Whole returns changes that stand for all that were ever made.
+func (l *Ledger) Whole() []*api.LedgerEntry {
+	all := []*api.LedgerEntry{{Opened: l.opened}}
+	for _, job := range slices.SortedFunc(maps.Keys(l.tickets), jobID.compare) {
+		all = append(all, &api.LedgerEntry{Ticket: l.tickets[job]})
+	}
+	for _, s := range l.Sightings() {
+		if Reported(s.GetReport()) {
+			all = append(all, &api.LedgerEntry{Ended: s})
+		}
+	}
+	return all
+}
+
+// Size counts the tickets and the sightings.
+func (l *Ledger) Size() (tickets, sightings int) { return len(l.tickets), l.sightings }
+
+// Opened reports whether a leader has ever listed a stock. Until then the next may be too old to take returns.
+func (l *Ledger) Opened() bool { return l.opened }
+
+// Listed drops the tickets that are no longer in stock, and returns the jobs whose tickets are to be fetched.
+func (l *Ledger) Listed(stock *api.Stock) (missing *api.Stock) {
+	if l.caughtUp = 0; !l.opened {
+		l.apply(&api.LedgerEntry{Opened: true})
+	}
+	missing, unlisted := &api.Stock{}, maps.Clone(l.tickets)
+	for _, some := range stock.GetTasks() {
+		for _, number := range some.GetJobs() {
+			job := jobID{some.GetTask(), number}
+			if t := unlisted[job]; t == nil && l.ticketBytes < maxTicketBytes || t != nil && t.GetSigner() != stock.GetSigner() {
+				missing.Add(job.task, job.job)
+			}
+			delete(unlisted, job)
+		}
+	}
+	for _, job := range slices.SortedFunc(maps.Keys(unlisted), jobID.compare) {
+		l.Drop(unlisted[job].GetId())
+	}
+	return missing
+}
+
+// Add takes tickets, and reports whether there is room for more.
+func (l *Ledger) Add(tickets []*api.Ticket) bool {
+	for _, t := range tickets {
+		l.apply(&api.LedgerEntry{Ticket: t})
+	}
+	return l.ticketBytes < maxTicketBytes
+}
+
+// Drop forgets the ticket of an attempt's job, which no longer waits.
+func (l *Ledger) Drop(id *api.AttemptID) {
+	if l.tickets[jobOf(id)] != nil {
+		l.apply(&api.LedgerEntry{Dropped: id})
+	}
+}
+
+func (l *Ledger) find(id *api.AttemptID) *sighting {
+	for _, s := range l.seen[jobOf(id)] {
+		if s.id().Key() == id.Key() {
+			return s
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) see(s *sighting) {
+	if old := l.find(s.id()); old != nil {
+		*old = *s
+	} else {
+		l.seen[jobOf(s.id())] = append(l.seen[jobOf(s.id())], s)
+		l.sightings++
+	}
+	l.putBack(jobOf(s.id()))
+}
+
+func (l *Ledger) forget(id *api.AttemptID) {
+	job := jobOf(id)
+	if i := slices.Index(l.seen[job], l.find(id)); i >= 0 {
+		l.seen[job] = slices.Delete(l.seen[job], i, i+1)
+		l.sightings--
+	}
+	if len(l.seen[job]) == 0 {
+		delete(l.seen, job)
+	}
+	l.putBack(job)
+}
+
+func sightingOf(ask *api.Ask, report *api.Report) *api.Sighting {
+	req := ask.GetRequest()
+	return &api.Sighting{Pilot: ask.GetPilot(), Incarnation: req.GetIncarnation(), Host: api.Clip(req.GetMachine().GetHost()), Report: report}
+}
+
+// Keep takes reports into custody, and returns the ids of those that it has.
+func (l *Ledger) Keep(now float64, ask *api.Ask, reports []*api.Report) (kept []*api.AttemptID) {
+	for _, r := range reports {
+		old := l.find(r.GetId())
+		if !l.opened || !Reported(r) || old == nil && l.sightings >= maxSightings {
+			continue
+		}
+		if kept = append(kept, r.GetId()); old == nil || !Reported(old.GetReport()) {
+			l.apply(&api.LedgerEntry{Ended: sightingOf(ask, r)})
+			l.judge(now, l.pilot(ask), r)
+		}
+	}
+	return kept
+}
+
+func (l *Ledger) pilot(ask *api.Ask) *pilot {
+	id := ask.GetRequest().GetIncarnation()
+	if l.pilots[id] == nil {
+		l.pilots[id] = &pilot{}
+	}
+	return l.pilots[id]
+}
+
+// Hear takes what a pilot that is alone holds. Pilots turn from relay to relay, so this is how each learns of the others' handouts.
+func (l *Ledger) Hear(now float64, ask *api.Ask) {
+	p, req := l.pilot(ask), ask.GetRequest()
+	if !l.opened || req.GetSeq() <= p.seq {
+		return
+	}
+	l.caughtUp = min(l.caughtUp, now+roundLeases)
+	had := p.running
+	p.heard, p.seq, p.running = now, req.GetSeq(), nil
+	holds := map[api.AttemptKey]bool{}
+	for _, h := range req.GetHeld() {
+		if old := l.find(h.GetId()); old == nil && l.sightings < maxSightings || old != nil && !Reported(old.GetReport()) {
+			l.see(&sighting{Sighting: sightingOf(ask, &api.Report{Id: h.GetId(), Usage: h.GetUsage()})})
+			p.running, holds[h.GetId().Key()] = append(p.running, h.GetId()), true
+		}
+	}
+	for _, id := range had {
+		if s := l.find(id); s != nil && s.running() && !holds[id.Key()] {
+			if !s.unheard { // a leader has stopped it, or has its report
+				l.Drop(id)
+			}
+			l.forget(id)
+		}
+	}
+}
+
+// Expire gives up the attempts of pilots that have fallen silent.
+func (l *Ledger) Expire(now float64) {
+	for _, incarnation := range slices.Sorted(maps.Keys(l.pilots)) {
+		p := l.pilots[incarnation]
+		if now < p.heard+silentLeases {
+			continue
+		}
+		delete(l.pilots, incarnation)
+		for _, id := range p.running {
+			if s := l.find(id); s != nil && s.running() {
+				lost := proto.CloneOf(s.Sighting)
+				lost.Report.Outcome, lost.Report.Reason = api.Outcome_OUTCOME_LOST, "its pilot fell silent"
+				l.see(&sighting{Sighting: lost})
+			}
+		}
+	}
+}
+
+// Sightings returns all that a leader has yet to settle, in job order.
+func (l *Ledger) Sightings() (all []*api.Sighting) {
+	for _, job := range slices.SortedFunc(maps.Keys(l.seen), jobID.compare) {
+		for _, s := range l.seen[job] {
+			all = append(all, s.Sighting)
+		}
+	}
+	return all
+}
+
+// Settle forgets a sighting, unless a newer one has replaced it.
+func (l *Ledger) Settle(settled *api.Sighting) {
+	id := settled.GetReport().GetId()
+	if s := l.find(id); s != nil && s.Sighting == settled {
+		l.Drop(id)
+		l.apply(&api.LedgerEntry{Settled: id})
+	}
+	if l.sightings == 0 {
+		clear(l.pilots)
+	}
+}
+
+// Carried replaces the report of a parked output: it is now stored, or with nil is lost.
+func (l *Ledger) Carried(id *api.AttemptID, stored *api.Stored) {
+	s := l.find(id)
+	if s == nil {
+		return
+	}
+	carried := proto.CloneOf(s.Sighting)
+	r := carried.GetReport()
+	if r.Parked, r.Stored = nil, stored; stored == nil {
+		r.Outcome, r.Cause, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_GRID, "its output could not be taken from the caches to the stores"
+	}
+	l.apply(&api.LedgerEntry{Ended: carried})
+}
