@@ -519,7 +519,7 @@ type LedgerEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ticket        *Ticket                `protobuf:"bytes,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Dropped       *AttemptID             `protobuf:"bytes,2,opt,name=dropped,proto3" json:"dropped,omitempty"` // a ticket
-	Ended         *Sighting              `protobuf:"bytes,3,opt,name=ended,proto3" json:"ended,omitempty"`
+	Seen          *Sighting              `protobuf:"bytes,3,opt,name=seen,proto3" json:"seen,omitempty"`
 	Settled       *AttemptID             `protobuf:"bytes,4,opt,name=settled,proto3" json:"settled,omitempty"`
 	Opened        bool                   `protobuf:"varint,5,opt,name=opened,proto3" json:"opened,omitempty"` // a leader has listed a stock, so every later one takes returns
 	unknownFields protoimpl.UnknownFields
@@ -570,9 +570,9 @@ func (x *LedgerEntry) GetDropped() *AttemptID {
 	return nil
 }
 
-func (x *LedgerEntry) GetEnded() *Sighting {
+func (x *LedgerEntry) GetSeen() *Sighting {
 	if x != nil {
-		return x.Ended
+		return x.Seen
 	}
 	return nil
 }
@@ -626,11 +626,11 @@ const file_api_stock_proto_rawDesc = "" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fVERDICT_SETTLED\x10\x01\x12\x11\n" +
-	"\rVERDICT_CARRY\x10\x02\"\xd3\x01\n" +
+	"\rVERDICT_CARRY\x10\x02\"\xd1\x01\n" +
 	"\vLedgerEntry\x12'\n" +
 	"\x06ticket\x18\x01 \x01(\v2\x0f.tess.v1.TicketR\x06ticket\x12,\n" +
-	"\adropped\x18\x02 \x01(\v2\x12.tess.v1.AttemptIDR\adropped\x12'\n" +
-	"\x05ended\x18\x03 \x01(\v2\x11.tess.v1.SightingR\x05ended\x12,\n" +
+	"\adropped\x18\x02 \x01(\v2\x12.tess.v1.AttemptIDR\adropped\x12%\n" +
+	"\x04seen\x18\x03 \x01(\v2\x11.tess.v1.SightingR\x04seen\x12,\n" +
 	"\asettled\x18\x04 \x01(\v2\x12.tess.v1.AttemptIDR\asettled\x12\x16\n" +
 	"\x06opened\x18\x05 \x01(\bR\x06opened2\xa1\x01\n" +
 	"\x06Stocks\x121\n" +
@@ -679,7 +679,7 @@ var file_api_stock_proto_depIdxs = []int32{
 	0,  // 7: tess.v1.ReturnResponse.verdicts:type_name -> tess.v1.ReturnResponse.Verdict
 	5,  // 8: tess.v1.LedgerEntry.ticket:type_name -> tess.v1.Ticket
 	10, // 9: tess.v1.LedgerEntry.dropped:type_name -> tess.v1.AttemptID
-	6,  // 10: tess.v1.LedgerEntry.ended:type_name -> tess.v1.Sighting
+	6,  // 10: tess.v1.LedgerEntry.seen:type_name -> tess.v1.Sighting
 	10, // 11: tess.v1.LedgerEntry.settled:type_name -> tess.v1.AttemptID
 	1,  // 12: tess.v1.Stocks.List:input_type -> tess.v1.ListStockRequest
 	2,  // 13: tess.v1.Stocks.Fetch:input_type -> tess.v1.Stock

@@ -108,6 +108,7 @@ func (n *Night) checkRecords(j *job) {
 	}
 	n.checkFence(j)
 	n.checkRaces(j)
+	n.checkHandouts(j)
 	n.checkSteps(j)
 }
 

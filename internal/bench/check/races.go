@@ -35,10 +35,10 @@ func outlasts(a, rival history.Attempt) bool {
 	return finished(rival) && (finished(a) || a.Outcome == "" || a.EndedS > rival.EndedS)
 }
 
-// line returns the attempts that each took over from the one before: all but the racers that ended no later than their rivals, and unfinished.
+// line returns the attempts that each took over from the one before: all but fruitless handouts, and the racers that ended no later than their rivals, and unfinished.
 func line(attempts []history.Attempt) []history.Attempt {
 	return slices.DeleteFunc(slices.Clone(attempts), func(a history.Attempt) bool {
-		return a.Races != "" && a.Outcome != "" && !finished(a) && slices.ContainsFunc(attempts, func(rival history.Attempt) bool {
+		return fruitless(a) || a.Races != "" && a.Outcome != "" && !finished(a) && slices.ContainsFunc(attempts, func(rival history.Attempt) bool {
 			return rival.ID == a.Races && (rival.Outcome == "" || a.BoundS <= rival.EndedS && a.EndedS <= rival.EndedS)
 		})
 	})

@@ -80,6 +80,9 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 		if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && !finished(a) {
 			continue
 		}
+		if a.Handout && (!attempts[beforeAt].Handout || attempts[beforeAt].EndedS > a.BoundS) { // they ran side by side, as in a race
+			before = nil
+		}
 		if before != nil && j.Saves() && (a.Piece == 0 || a.Piece < len(j.steps)) {
 			// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
 			staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)

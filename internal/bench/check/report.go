@@ -52,6 +52,7 @@ type Report struct {
 
 	Delivery *Delivered            `json:"delivery,omitempty"`
 	Pieces   *Pieces               `json:"pieces,omitempty"`
+	Cuts     []Cut                 `json:"cuts,omitempty"`
 	Loans    *Loans                `json:"factories,omitempty"`
 	Turnover Turnover              `json:"turnover"`
 	Reclaims Reclaims              `json:"reclaims"`
@@ -131,6 +132,7 @@ func (n *Night) Judge() *Report {
 	n.measureExposure(r)
 	n.measureFairness(r)
 	n.measurePieces(r)
+	n.measureCuts(r)
 	r.Turnover = n.turnover()
 	chances := n.chances()
 	r.SlotWaitP99S, r.SettledWaitP99S = spread(n.slotWaits(chances, false)).P99, spread(n.slotWaits(chances, true)).P99

@@ -101,7 +101,7 @@ func (n *Night) checkSteps(j *job) {
 	for _, piece := range j.pieces() {
 		piece = line(piece)
 		for i, a := range piece[:len(piece)-1] {
-			if next := piece[i+1]; a.Outcome == history.PieceDone && next.BoundS < a.EndedS {
+			if next := piece[i+1]; a.Outcome == history.PieceDone && next.BoundS < a.EndedS && !next.Handout { // a handout uses no part
 				n.violate("steps", "a stale piece was accepted", "%s of %s was done after %s was bound", a.ID, j.Name, next.ID)
 			}
 		}

@@ -7,9 +7,8 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// regionalFaults gives regions three stores, two, one or none in turn. One after another, a region is cut off, a site is lost
-// with its store's disk, or a store fails by itself. Each fault outlasts the stores' grace, and the next leaves time to repair.
-func (b *builder) regionalFaults() {
+// layOutWithStores gives regions three stores, two, one or none in turn.
+func (b *builder) layOutWithStores() {
 	b.layOut(b.unevenShares(b.regions))
 	b.OutputBytes = int64(b.fileBytes / 20)
 	for i, r := range b.Regions {
@@ -18,6 +17,12 @@ func (b *builder) regionalFaults() {
 			b.RegionalStores = append(b.RegionalStores, scenario.Store{Name: fmt.Sprintf("%s-store-%d", r.Name, k), Site: sites[k%min(2, len(sites))].Name})
 		}
 	}
+}
+
+// In regionalFaults, one after another, a region is cut off, a site is lost with its store's disk, or a store fails by itself.
+// Each fault outlasts the stores' grace, and the next leaves time to repair.
+func (b *builder) regionalFaults() {
+	b.layOutWithStores()
 	const cutOff, cutOneWay, siteLost = "cut off", "cut one way", "site lost"
 	harms := shuffled(b, []string{cutOff, cutOff, cutOneWay, siteLost, siteLost, scenario.Rollback, scenario.Pause})
 	slot := 0.85 * b.nightS / float64(len(harms))

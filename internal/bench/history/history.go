@@ -118,17 +118,19 @@ func (j *Job) Ended() bool { return j.State == Committed || j.State == Failed ||
 
 // Attempt is part of a Job.
 type Attempt struct {
-	ID      string  `json:"id"`                 // task.job.attempt, and @piece unless that is 0
-	Piece   int     `json:"piece,omitempty"`    // its first step; a merge of pieces has the job's number of steps
-	EndStep int     `json:"end_step,omitempty"` // the step before which it stops; 0 for a whole job
-	Pilot   string  `json:"pilot"`
-	Region  string  `json:"region"`
-	BoundS  float64 `json:"bound_s"`
-	EndedS  float64 `json:"ended_s,omitempty"`
-	Outcome string  `json:"outcome,omitempty"` // empty while it runs
-	Reason  string  `json:"reason,omitempty"`
-	Races   string  `json:"races,omitempty"` // the ID of the attempt beside which it was bound
-	UsedTry bool    `json:"used_try,omitempty"`
+	ID       string  `json:"id"`                 // task.job.attempt, and @piece unless that is 0
+	Piece    int     `json:"piece,omitempty"`    // its first step; a merge of pieces has the job's number of steps
+	EndStep  int     `json:"end_step,omitempty"` // the step before which it stops; 0 for a whole job
+	Pilot    string  `json:"pilot"`
+	Region   string  `json:"region"`
+	BoundS   float64 `json:"bound_s"`
+	EndedS   float64 `json:"ended_s,omitempty"`
+	Outcome  string  `json:"outcome,omitempty"` // empty while it runs
+	Reason   string  `json:"reason,omitempty"`
+	Races    string  `json:"races,omitempty"` // the ID of the attempt beside which it was bound
+	UsedTry  bool    `json:"used_try,omitempty"`
+	Handout  bool    `json:"handout,omitempty"`  // a relay started it
+	Outlived bool    `json:"outlived,omitempty"` // it ended unfinished, and that changed nothing for its job
 }
 
 // Delivery is what the grid said of a task's delivery, and what was at the destination just after that.

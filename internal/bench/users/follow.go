@@ -134,6 +134,9 @@ func (u *Users) describe(b *batch, j *api.Job, final bool) *history.Job {
 			Pilot: strings.TrimPrefix(a.Pilot, a.Site+"/"), BoundS: u.log.Seconds(time.UnixMilli(a.StartedMs)),
 			UsedTry: a.Outcome >= api.Outcome_OUTCOME_FAILED && a.Outcome <= api.Outcome_OUTCOME_OUT_OF_DISK,
 		}
+		if seen.Handout, seen.Outlived = a.Id.GetHandout() != 0, a.Outlived; seen.Handout && seen.Outlived {
+			seen.UsedTry = false
+		}
 		if a.Races != 0 {
 			seen.Races = job.AttemptName(fmt.Sprint(a.Id.GetTask()), fmt.Sprint(a.Id.GetJob()), fmt.Sprint(a.Races), fmt.Sprint(a.Id.GetPiece()))
 		}

@@ -57,6 +57,10 @@ func (r *reconciler) whyRunning(a *attempt) string {
 	p := a.pilot
 	where := fmt.Sprintf("pilot %s at %s", p.name, p.site.name)
 	switch {
+	case a.parked:
+		return fmt.Sprintf("it has ended on %s, and its output is on its way from region %s to the stores", where, p.region)
+	case r.stocks.SetAside(a.id.JobID):
+		return fmt.Sprintf("region %s is cut off, and %s may still be running it; it goes elsewhere once the other regions run out of work", p.region, where)
 	case p.expired:
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
 	case p.health.Troubled() && (a.stall.Since > 0 || a.phase == api.Held_PHASE_UPLOADING):
@@ -77,6 +81,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	spec := unit(task, p)
 	w, n := r.sched.Explain(spec), spec.Needs
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	if r.stocks.SetAside(spec.ID.JobID) {
+		return []string{"it is in the stock of a region that is cut off, which may be running it; it goes elsewhere once the other regions run out of work"}
+	}
 	streams, lessDisk := p.Job.Task.Info.GetSpec().GetProgram().GetStream(), "use less --disk"
 	if !streams && len(spec.Inputs) > 0 {
 		lessDisk += ", fewer files per job, or --stream"

@@ -202,7 +202,8 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 		r.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
 	}
 	a.Outcome, a.Cause, a.ExitCode, a.Reason, a.Usage = r.GetOutcome(), retry.CauseOf(r), r.GetExitCode(), clip(r.GetReason()), r.GetUsage()
-	a.EndedMs = min(a.GetStartedMs()+int64(wallSeconds(a)*1000)+1, s.now)
+	a.EndedMs = a.GetStartedMs()
+	a.EndedMs = min(a.GetStartedMs()+int64(wallSeconds(a)*1000), s.now)
 	a.Outlived = at != waiting && at != held || len(h.GetPieces()) > 0 || !(a.GetUsage().GetSavedS() > h.GetSavedS()) || retry.CostsTry(a.GetOutcome())
 	savedBefore := a.GetUsage().GetSavedS()
 	if !a.GetOutlived() {

@@ -63,7 +63,8 @@ func (r *relay) hand(p *poll) []*api.Binding {
 	if rank < 0 {
 		return nil
 	}
-	handouts := r.ledger.Hand(r.leases(), p.ask, stock.Post{Keeper: r.keeper, Rank: rank, Of: len(relays), Directory: d, Random: rand.Uint64})
+	handouts := r.ledger.Hand(r.leases(), p.ask, stock.Post{Keeper: r.keeper, Rank: rank, Of: len(relays), Directory: d, NowMs: time.Now().UnixMilli(), Random: rand.Uint64})
+	signal(r.changed)
 	r.handed.record(handouts)
 	r.handedOut.Add(float64(len(handouts)))
 	return handouts

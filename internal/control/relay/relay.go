@@ -80,27 +80,23 @@ func Serve(ctx context.Context, n *node.Node) error {
 		changed: make(chan struct{}, 1), toReturn: make(chan struct{}, 1),
 		handedOut: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{Name: "tess_relay_handouts_total", Help: "Attempts started from the region's stock."}),
 	}
-	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "tess_relay_stock_jobs", Help: "Jobs that this relay could start with no leader."},
-		func() float64 {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			tickets, _ := r.ledger.Size()
-			return float64(tickets)
-		}))
 	path, handler := api.NewHandoutsHandler(r.handed)
 	n.Handle(path, handler, auth.Relay, api.Role_ROLE_CACHE)
 	n.Handle(relayconn.Path, relayconn.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
-	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
-		prometheus.GaugeOpts{Name: "tess_relay_pilots", Help: "Pilots with a request waiting at this relay."},
-		func() float64 {
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			return float64(len(r.polls))
-		}))
+	r.gauge("tess_relay_pilots", "Pilots with a request waiting at this relay.", func() int { return len(r.polls) })
+	r.gauge("tess_relay_stock_jobs", "Jobs in the region's stock that this relay has tickets for.", func() int { tickets, _ := r.ledger.Size(); return tickets })
+	r.gauge("tess_relay_kept_reports", "Reports that this relay keeps until a leader has them.", r.ledger.Reports)
 	// With several calls under way, nothing waits a round trip for the one before it.
 	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull,
 		r.restock, r.watch, r.returnSightings, r.writeLedger)
+}
+
+func (r *relay) gauge(name, help string, count func() int) {
+	r.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return float64(count())
+	}))
 }
 
 // call is the relayconn.Handler. A connection may outlast a session, or its site's token, so each call is checked.

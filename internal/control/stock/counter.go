@@ -16,6 +16,7 @@ type Post struct {
 	Keeper    uint64 // as it gives that to pilots
 	Rank, Of  int
 	Directory *api.Directory
+	NowMs     int64 // only ever shown
 	Random    func() uint64
 }
 
@@ -128,7 +129,8 @@ func (l *Ledger) Hand(now float64, ask *api.Ask, post Post) (handouts []*api.Bin
 			l.Drop(t.GetId())
 			continue
 		}
-		l.see(&sighting{Sighting: sightingOf(ask, &api.Report{Id: b.GetId()}), unheard: true})
+		l.apply(&api.LedgerEntry{Seen: sightingOf(ask, &api.Report{Id: b.GetId(), Usage: &api.Usage{StartedMs: post.NowMs}})})
+		l.find(b.GetId()).unheard = true
 		handouts, p.running, free = append(handouts, b), append(p.running, b.GetId()), free.Plus(-1, t.GetNeeds().Takes())
 	}
 	return handouts

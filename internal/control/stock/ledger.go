@@ -72,6 +72,9 @@ type pilot struct {
 func Open(changes []*api.LedgerEntry) *Ledger {
 	l := &Ledger{tickets: map[jobID]*api.Ticket{}, seen: map[jobID][]*sighting{}, pilots: map[uint64]*pilot{}}
 	for _, e := range changes {
+		if s := e.GetSeen(); s != nil && !Reported(s.GetReport()) { // until its pilot is heard
+			e = &api.LedgerEntry{Seen: lost(s)}
+		}
 		l.apply(e)
 	}
 	l.changes, l.caughtUp = nil, math.Inf(1)
@@ -91,8 +94,8 @@ func (l *Ledger) apply(e *api.LedgerEntry) {
 	case e.GetDropped() != nil:
 		l.ticketBytes -= len(l.tickets[jobOf(e.GetDropped())].GetBinding())
 		delete(l.tickets, jobOf(e.GetDropped()))
-	case e.GetEnded() != nil:
-		l.see(&sighting{Sighting: e.GetEnded()})
+	case e.GetSeen() != nil:
+		l.see(&sighting{Sighting: e.GetSeen()})
 	case e.GetSettled() != nil:
 		l.forget(e.GetSettled())
 	}
@@ -111,9 +114,7 @@ func (l *Ledger) Whole() []*api.LedgerEntry {
 		all = append(all, &api.LedgerEntry{Ticket: l.tickets[job]})
 	}
 	for _, s := range l.Sightings() {
-		if Reported(s.GetReport()) {
-			all = append(all, &api.LedgerEntry{Ended: s})
-		}
+		all = append(all, &api.LedgerEntry{Seen: s})
 	}
 	return all
 }
@@ -204,7 +205,7 @@ func (l *Ledger) Keep(now float64, ask *api.Ask, reports []*api.Report) (kept []
 			continue
 		}
 		if kept = append(kept, r.GetId()); old == nil || !Reported(old.GetReport()) {
-			l.apply(&api.LedgerEntry{Ended: sightingOf(ask, r)})
+			l.apply(&api.LedgerEntry{Seen: sightingOf(ask, r)})
 			l.judge(now, l.pilot(ask), r)
 		}
 	}
@@ -240,7 +241,7 @@ func (l *Ledger) Hear(now float64, ask *api.Ask) {
 			if !s.unheard { // a leader has stopped it, or has its report
 				l.Drop(id)
 			}
-			l.forget(id)
+			l.apply(&api.LedgerEntry{Settled: id})
 		}
 	}
 }
@@ -255,12 +256,28 @@ func (l *Ledger) Expire(now float64) {
 		delete(l.pilots, incarnation)
 		for _, id := range p.running {
 			if s := l.find(id); s != nil && s.running() {
-				lost := proto.CloneOf(s.Sighting)
-				lost.Report.Outcome, lost.Report.Reason = api.Outcome_OUTCOME_LOST, "its pilot fell silent"
-				l.see(&sighting{Sighting: lost})
+				l.see(&sighting{Sighting: lost(s.Sighting)})
 			}
 		}
 	}
+}
+
+func lost(s *api.Sighting) *api.Sighting {
+	s = proto.CloneOf(s)
+	s.Report.Outcome, s.Report.Reason = api.Outcome_OUTCOME_LOST, "its pilot fell silent"
+	return s
+}
+
+// Reports counts those that it keeps.
+func (l *Ledger) Reports() (n int) {
+	for _, seen := range l.seen {
+		for _, s := range seen {
+			if Reported(s.GetReport()) {
+				n++
+			}
+		}
+	}
+	return n
 }
 
 // Sightings returns all that a leader has yet to settle, in job order.
@@ -296,5 +313,5 @@ func (l *Ledger) Carried(id *api.AttemptID, stored *api.Stored) {
 	if r.Parked, r.Stored = nil, stored; stored == nil {
 		r.Outcome, r.Cause, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, api.Cause_CAUSE_GRID, "its output could not be taken from the caches to the stores"
 	}
-	l.apply(&api.LedgerEntry{Ended: carried})
+	l.apply(&api.LedgerEntry{Seen: carried})
 }

@@ -56,7 +56,7 @@ func (s *service) putPart(w http.ResponseWriter, r *http.Request, id *api.Attemp
 	if !ok {
 		return
 	}
-	if j.piece != id.GetPiece() || v.Attempt != id.GetAttempt() {
+	if j.piece != id.GetPiece() || v.Attempt != id.GetAttempt() && j.handout == 0 { // a handout's are filed apart
 		http.Error(w, "the capability is for another attempt", http.StatusForbidden)
 		return
 	}

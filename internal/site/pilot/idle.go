@@ -7,8 +7,7 @@ import (
 	"example.org/tess/api"
 )
 
-// orphanLeases is the longest that a pilot that may leave by itself keeps its
-// jobs with no word from the leader: an hour, by default.
+// orphanLeases is the longest that a pilot that may leave by itself keeps jobs that get nowhere, with no word from the leader: an hour, by default.
 const orphanLeases = 60
 
 // reviewStay gives notice if the pilot has been idle for too long. It returns
@@ -22,9 +21,9 @@ func (l *loop) reviewStay() error {
 		}
 		return nil
 	}
-	oldest := now
+	oldest, results := now, false
 	for _, s := range l.slots {
-		if s.computing(lease) || s.hasResult() {
+		if results = results || s.hasResult(); s.computing(lease) {
 			l.computed = now
 		}
 		if s.began.Before(oldest) {
@@ -33,9 +32,12 @@ func (l *loop) reviewStay() error {
 	}
 	// For jobs that are stuck or have failed, waiting as long as their work took wastes at most as much again as the
 	// better choice would have, whenever the grid returns. A grid that is gone holds no site for long.
-	silent, worth := now.Sub(l.heard), max(l.computed.Sub(oldest), l.cfg.IdleExit, lease)
+	silent, worth := now.Sub(l.heard), max(min(l.computed.Sub(oldest), orphanLeases*lease), l.cfg.IdleExit, lease)
+	if results {
+		worth = max(worth, api.CutLeases*lease)
+	}
 	tried := l.failures > 2 // a pilot that was frozen has heard nothing either
-	if l.cfg.IdleExit > 0 && tried && (min(silent, now.Sub(l.computed)) > worth || silent > max(l.cfg.IdleExit, orphanLeases*lease)) {
+	if l.cfg.IdleExit > 0 && tried && min(silent, now.Sub(l.computed)) > worth {
 		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
 	}
 	return nil

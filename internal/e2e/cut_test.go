@@ -1,0 +1,224 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/syntax/units"
+)
+
+// A turnstile counts programs' starts, apart from what the grid says, and lets each go on when the test does.
+type turnstile struct {
+	// pass is a bash command that tells it $1, and waits.
+	pass string
+
+	mu     sync.Mutex
+	came   map[string]int
+	admits func(name string) bool
+}
+
+func newTurnstile(t *testing.T) *turnstile {
+	l := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = l.Close() })
+	ts := &turnstile{came: map[string]int{}, admits: func(string) bool { return false }}
+	ts.pass = "pass() { exec 3<>/dev/tcp/" + strings.Replace(l.Addr().String(), ":", "/", 1) + "; echo $1 >&3; read <&3; }; pass "
+	go func() {
+		for conn, err := l.Accept(); err == nil; conn, err = l.Accept() {
+			go func() {
+				defer conn.Close()
+				line, _ := bufio.NewReader(conn).ReadString('\n')
+				for first := 1; t.Context().Err() == nil && !ts.try(strings.TrimSpace(line), first); first = 0 {
+					time.Sleep(20 * time.Millisecond)
+				}
+				_, _ = fmt.Fprintln(conn)
+			}()
+		}
+	}()
+	return ts
+}
+
+func (ts *turnstile) try(name string, arrivals int) bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.came[name] += arrivals
+	return ts.admits(name)
+}
+
+func (ts *turnstile) admit(which func(name string) bool) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	ts.admits = which
+}
+
+// count returns how many names have come, and those that have more than once.
+func (ts *turnstile) count() (names int, again []string) {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	for name, times := range ts.came {
+		if times > 1 {
+			again = append(again, name)
+		}
+	}
+	return len(ts.came), again
+}
+
+func (ts *turnstile) await(g *gridtest.Grid, names int) {
+	g.Eventually(fmt.Sprint(names, " programs start"), func() bool { n, _ := ts.count(); return n >= names })
+}
+
+func awaitStock(t *testing.T, g *gridtest.Grid, jobs int) {
+	g.Eventually("the relay has its stock", func() bool {
+		return regexp.MustCompile(fmt.Sprintf(`(?m)^tess_relay_stock_jobs %d$`, jobs)).MatchString(get(t, g, "r0-relay-0", "/metrics"))
+	})
+}
+
+// startCuttable runs a grid of one region, and returns the function that cuts that off.
+func startCuttable(t *testing.T, stores int) (g *gridtest.Grid, cut func() (heal func())) {
+	shape := gridtest.Small()
+	shape.Stores, shape.Lease = stores, units.Duration(3*time.Second)
+	g, network := startLinked(t, shape, 1e8)
+	return g, func() func() {
+		var inside []string
+		for _, p := range g.Processes() {
+			if p.Region == "r0" {
+				inside = append(inside, p.Name)
+			}
+		}
+		return network.Cut(inside, false)
+	}
+}
+
+func restart(t *testing.T, g *gridtest.Grid, names ...string) {
+	for _, name := range names {
+		if g.Kill(name); g.Start(name) != nil {
+			t.Fatal("cannot start ", name)
+		}
+	}
+}
+
+func TestRegionWorksOnWithNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, stores := range map[string]int{"cut off with stores": 2, "cut off with caches": 0, "the centre is down": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g, cut := startCuttable(t, stores)
+			if name == "the centre is down" {
+				cut = func() func() {
+					for _, m := range named(g, "matchmaker") {
+						g.Kill(m)
+					}
+					return func() { restart(t, g, named(g, "matchmaker")...) }
+				}
+			}
+			workAlone(t, g, cut)
+		})
+	}
+}
+
+func workAlone(t *testing.T, g *gridtest.Grid, cut func() func()) {
+	const jobs = 24
+	ts, pilot := newTurnstile(t), named(g, "pilot")[0]
+	sums, _ := addDataset(g, "d", 1, 100_000)
+	task := g.Run("submit", "--dataset", "d", "--each", "copy="+numbers(jobs), "--memory", "100MB", "--disk", "100MB",
+		"--", "bash", "-c", ts.pass+"$TESS_JOB; "+hashJob, "{copy}", "{inputs}")
+	ts.await(g, 4)
+	awaitStock(t, g, jobs-4)
+	heal := cut()
+	// Job 4 is the last to be handed out, and is still running when the pilot goes.
+	ts.admit(func(job string) bool { return job != "4" })
+	g.Eventually("the relay has the reports", func() bool {
+		return strings.Contains(get(t, g, "r0-relay-0", "/metrics"), fmt.Sprintln("tess_relay_kept_reports", jobs-1))
+	})
+	g.Signal(pilot, syscall.SIGTERM)
+	g.Wait(pilot)
+	g.Signal("r0-relay-0", syscall.SIGTERM)
+	g.Wait("r0-relay-0")
+	restart(t, g, "r0-relay-0", "r0-cache-0")
+	heal()
+	g.Eventually("the finished jobs commit with no pilot", func() bool { return status(t, g, task).GetCommitted() == jobs-1 })
+	ts.admit(func(string) bool { return true })
+	restart(t, g, pilot)
+	checkHashes(t, g, task, jobs, func(int) []string { return sums })
+	if _, again := ts.count(); !slices.Equal(again, []string{"4"}) {
+		t.Errorf("the jobs %v ran again", again)
+	}
+}
+
+func TestWhatUsersDoDuringACutCounts(t *testing.T) {
+	t.Parallel()
+	const jobs = 24
+	g, cut := startCuttable(t, 2)
+	ts, tasks := newTurnstile(t), map[string]string{}
+	for _, user := range []string{"ann", "bob"} {
+		tasks[user] = g.As(user).Run("submit", "--count", strconv.Itoa(jobs), "--memory", "100MB", "--disk", "100MB", "--", "bash", "-c", ts.pass+user+"$TESS_JOB")
+	}
+	ts.await(g, 4)
+	awaitStock(t, g, 2*jobs-4)
+	heal := cut()
+	ts.admit(func(string) bool { return true })
+	g.Run("cancel", tasks["ann"]+".20")
+	g.Run("retry", tasks["ann"], "--cancelled")
+	g.Run("cancel", tasks["ann"]+".19")
+	g.Run("hold", tasks["ann"]+".22")
+	g.Run("admin", "ban", "bob")
+	ts.await(g, 2*jobs)
+	heal()
+	g.Run("wait", tasks["bob"], "--timeout", "2m")
+	g.Eventually("the rest commit", func() bool { return status(t, g, tasks["ann"]).GetCommitted() == jobs-2 })
+	for user, task := range tasks {
+		for job, err := range g.Admin.Jobs(t.Context(), status(t, g, task).Task, "") {
+			j, want := must(job, err).Job, api.Outcome_OUTCOME_SUCCEEDED
+			if user == "bob" || j.GetJob() != 23 {
+				want = api.Outcome_OUTCOME_STOPPED
+			}
+			if a := j.GetAttempts(); slices.Contains([]uint32{19, 20, 22, 23}, j.GetJob()) && (len(a) == 0 || a[0].GetId().GetHandout() == 0 || a[0].GetOutcome() != want) {
+				t.Errorf("job %d of %s is %s, with the attempts %v", j.GetJob(), user, j.GetState(), a)
+			}
+		}
+	}
+}
+
+func TestAHandoutsSavesOutliveItsPilot(t *testing.T) {
+	t.Parallel()
+	const jobs = 24
+	g, cut := startCuttable(t, 0)
+	ts, pilot := newTurnstile(t), named(g, "pilot")[0]
+	addDataset(g, "d", 3, 1000)
+	task := g.Run("submit", "--dataset", "d", "--files-per-job", "3", "--each", "copy="+numbers(jobs), "--memory", "100MB", "--disk", "100MB",
+		"--", "bash", "-c", "step=$(basename $1); "+ts.pass+"$TESS_JOB/$step", "{copy}", "{input}")
+	ts.await(g, 4)
+	awaitStock(t, g, jobs-4)
+	heal := cut()
+	var passed []string // the first four jobs, and two steps of the next four
+	ts.admit(func(step string) bool {
+		job, _, _ := strings.Cut(step, "/")
+		if !slices.Contains(passed, job) {
+			passed = append(passed, job)
+		}
+		steps := 0
+		for name := range ts.came {
+			steps += strings.Count("/"+name, "/"+job+"/")
+		}
+		return slices.Index(passed, job) < 4 || steps < 3
+	})
+	ts.await(g, 8*3) // a step starts only once the one before the last is saved
+	g.Kill(pilot)
+	heal()
+	ts.admit(func(string) bool { return true })
+	restart(t, g, pilot)
+	g.Run("wait", task, "--timeout", "2m")
+	if _, again := ts.count(); len(again) < 4 || len(again) > 2*4 {
+		t.Errorf("the steps %v ran again", again)
+	}
+}
