@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -196,29 +197,26 @@ func TestAHandoutsSavesOutliveItsPilot(t *testing.T) {
 	ts, pilot := newTurnstile(t), named(g, "pilot")[0]
 	addDataset(g, "d", 3, 1000)
 	task := g.Run("submit", "--dataset", "d", "--files-per-job", "3", "--each", "copy="+numbers(jobs), "--memory", "100MB", "--disk", "100MB",
-		"--", "bash", "-c", "step=$(basename $1); "+ts.pass+"$TESS_JOB/$step", "{copy}", "{input}")
+		"--", "bash", "-c", "step=$(basename $1); ((TESS_ATTEMPT < 99)) || step+=' handout'; "+ts.pass+`"$TESS_JOB/$step"`, "{copy}", "{input}")
 	ts.await(g, 4)
 	awaitStock(t, g, jobs-4)
 	heal := cut()
-	var passed []string // the first four jobs, and two steps of the next four
+	var held atomic.Int32
+	waiting := map[string]bool{}
 	ts.admit(func(step string) bool {
-		job, _, _ := strings.Cut(step, "/")
-		if !slices.Contains(passed, job) {
-			passed = append(passed, job)
+		if strings.HasSuffix(step, "2 handout") { // which starts only once the first is saved
+			waiting[step] = true
+			held.Store(int32(len(waiting)))
 		}
-		steps := 0
-		for name := range ts.came {
-			steps += strings.Count("/"+name, "/"+job+"/")
-		}
-		return slices.Index(passed, job) < 4 || steps < 3
+		return !waiting[step]
 	})
-	ts.await(g, 8*3) // a step starts only once the one before the last is saved
+	g.Eventually("four handouts reach their last step", func() bool { return held.Load() == 4 })
 	g.Kill(pilot)
 	heal()
 	ts.admit(func(string) bool { return true })
 	restart(t, g, pilot)
 	g.Run("wait", task, "--timeout", "2m")
-	if _, again := ts.count(); len(again) < 4 || len(again) > 2*4 {
-		t.Errorf("the steps %v ran again", again)
+	if ran, _ := ts.count(); ran > 3*jobs+2*4 {
+		t.Errorf("%d steps ran again", ran-3*jobs)
 	}
 }
