@@ -90,8 +90,12 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
 		binding.Resume = b.resumes(id, piece.Earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
-		if len(binding.Resume) > 0 && v.Progress.GetAttemptFloor() > 0 {
-			binding.Resume[0].Oldest = piece.Earlier[0].GetAttempt().GetId().GetAttempt()
+		for _, r := range binding.Resume {
+			if floor, first := v.Progress.GetAttemptFloor(), piece.Earlier[0]; first.Handout() {
+				r.Oldest = floor
+			} else if floor > 0 {
+				r.Oldest = first.GetAttempt().GetId().GetAttempt()
+			}
 		}
 	}
 	return binding, nil
@@ -197,7 +201,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
 		told := a.GetUsage().GetSaves() > 0
-		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !run.Untold() || run.LeftNothing() {
+		if a.GetId().GetAttempt() >= id.GetAttempt() && !run.Handout() || !told && !run.Untold() || run.LeftNothing() {
 			continue
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}

@@ -167,7 +167,7 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 	case !commits && (len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), older)):
 		return api.Cause_CAUSE_OUTRUN, "another attempt was under way when the leader heard of it"
 	}
-	if reason := (books{s.step}).overQuota(t, quota); reason != "" && at == waiting {
+	if reason := books(s).overQuota(t, quota); reason != "" && at == waiting {
 		s.holdAll(t, reason)
 		return api.Cause_CAUSE_STOPPED, reason
 	}

@@ -48,7 +48,7 @@ func (h *handouts) add(bindings []*api.Binding) (outdated bool) {
 	defer h.mu.Unlock()
 	now := time.Since(h.start)
 	for _, b := range bindings {
-		for _, in := range b.GetInputs() {
+		for _, in := range b.Data() {
 			outdated, h.saved = outdated || !h.saved.IsZero(), time.Time{}
 			h.files, h.count = append(h.files, handout{in.GetFile().GetId(), now}), h.count+1
 		}

@@ -12,7 +12,7 @@ import (
 
 const slots = 2 // of a pilot
 
-var addresses = []string{"0", "1"}
+func addresses() []string { return []string{"0", "1"} }
 
 type region struct {
 	*world
@@ -252,7 +252,7 @@ func (p *pilot) hear(from int, seq uint64, resp *api.SyncResponse) {
 	if p.dead || p.region.tick < p.frozenUntil {
 		return
 	}
-	p.custody.Answered(addresses[from], resp)
+	p.custody.Answered(addresses()[from], resp)
 	news := resp != nil && resp.GetKeeper() != p.keepers[from] // a real relay holds a request until it has some
 	p.keepers[from] = resp.GetKeeper()
 	if resp.GetSeq() > p.actedOn {
@@ -268,7 +268,7 @@ func (p *pilot) hear(from int, seq uint64, resp *api.SyncResponse) {
 	}
 	p.seq++ // a call has one reply
 	wasAlone := p.custody.Alone()
-	p.custody.Count(resp, addresses)
+	p.custody.Count(resp, addresses())
 	p.start(resp.GetHandouts())
 	if resp == nil || resp.GetLeaderSilent() {
 		p.relay = 1 - from

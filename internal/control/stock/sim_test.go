@@ -10,7 +10,7 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-var seeds = flag.Uint64("seeds", 4, "how many seeds to simulate")
+var seeds = flag.Uint64("seeds", 8, "how many seeds to simulate") //nolint:gochecknoglobals // A flag.
 
 func toggle(names []string, name string) []string {
 	if i := slices.Index(names, name); i >= 0 {
