@@ -1,21 +1,25 @@
 #!/usr/bin/env bash
 # A one-machine HTCondor pool on loopback, tuned for throughput.
+#   htcondor.sh install DIR       unpack HTCondor into DIR/condor, on Debian 12 or later
 #   htcondor.sh up DIR [SLOTS]    start a pool (default 64 slots) with its state in DIR
 #   htcondor.sh bench DIR JOBS    time one job on the idle pool, then JOBS trivial jobs
 #   htcondor.sh deep DIR JOBS     queue JOBS that fit no slot; time that, a status call and a restart
+#   htcondor.sh run DIR CMD...    run a command, such as condor_q, against the pool
 #   htcondor.sh down DIR          stop it
-# Needs HTCondor's daemons (the package condor, from Debian 13 on). Listens on $PEER_PORT
+# $CONDOR_PREFIX has HTCondor's bin and sbin (default /usr; after an install, DIR/condor/usr). Listens on $PEER_PORT
 # (default 9619). Root's pool runs as $PEER_USER (default daemon), who must be able to reach DIR.
+# $PEER_CONFIG may hold extra lines of configuration.
 set -euo pipefail
 export LC_ALL=C
-usage() { sed -n '2,8s/^# \?//p' "$0" >&2; exit 2; }
+usage() { sed -n '2,11s/^# \?//p' "$0" >&2; exit 2; }
 die() { echo "htcondor.sh: $1" >&2; exit 1; }
 [ $# -ge 2 ] || usage
 cmd=$1 dir=$(realpath -m "$2")
 shift 2
 export CONDOR_CONFIG=$dir/condor_config
-[ "$cmd" = up ] || [ -f "$CONDOR_CONFIG" ] || die "no pool in $dir"
-PATH=$PATH:/usr/sbin
+[[ $cmd == up || $cmd == install ]] || [ -f "$CONDOR_CONFIG" ] || die "no pool in $dir"
+prefix=${CONDOR_PREFIX:-/usr}
+PATH=$PATH:$prefix/bin:$prefix/sbin
 user=$(id -un) as=()
 if [ "$EUID" = 0 ]; then
   user=${PEER_USER:-daemon}
@@ -25,11 +29,37 @@ fi
 running() { [ -s "$dir/pid" ] && grep -qsF "$dir/pid" "/proc/$(<"$dir/pid")/cmdline"; }
 since() { awk -v a="$1" -v b="$EPOCHREALTIME" 'BEGIN {printf "%.3f", b - a}'; }
 
+# HTCondor's daemons are in Debian from 13 on. They are unpacked with all their libraries, and pointed at those.
+install() {
+  local apt=$dir/apt root=$dir/condor mirror libraries loader file
+  # shellcheck disable=SC2016 # apt expands it.
+  mirror=$(apt-get indextargets --format '$(REPO_URI)' 'Label: Debian' | sed -n 1p)
+  [ -n "$mirror" ] || die "apt knows no Debian mirror; run apt-get update"
+  rm -rf "$apt" "$root"
+  mkdir -p "$apt"/{lists,archives}/partial "$apt/none" "$root"
+  : >"$apt/status"
+  echo "deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] $mirror trixie main" >"$apt/sources.list"
+  local options=(-qq -o "Dir::State=$apt" -o "Dir::State::status=$apt/status" -o "Dir::Cache=$apt"
+    -o "Dir::Etc::SourceList=$apt/sources.list" -o "Dir::Etc::SourceParts=$apt/none")
+  apt-get "${options[@]}" update
+  apt-get "${options[@]}" install -y --download-only --no-install-recommends condor patchelf
+  for file in "$apt"/archives/*.deb; do dpkg -x "$file" "$root"; done
+  libraries=$root/usr/lib/$(uname -m)-linux-gnu
+  loader=$(echo "$libraries"/ld-linux-*)
+  while read -r file; do
+    [ "$(head -c 4 "$file" | tr -d '\0')" = $'\x7fELF' ] || continue
+    "$loader" --library-path "$libraries" "$root/usr/bin/patchelf" --set-interpreter "$loader" \
+      --force-rpath --set-rpath "$libraries:$root/usr/lib:$root/usr/lib/condor" "$file"
+  done < <(find "$root"/usr/{bin,sbin} -type f -name 'condor_*')
+  rm -r "$apt"
+}
+
 start() {
+  local deadline=$((SECONDS + $1))
   "${as[@]}" condor_master -pidfile "$dir/pid"
   until "${as[@]}" condor_q -totals >/dev/null 2>&1; do
     sleep 0.1
-    running || [ ! -s "$dir/pid" ] || die "the pool did not come up; see $dir/log"
+    { running || [ ! -s "$dir/pid" ]; } && [ "$SECONDS" -lt "$deadline" ] || die "the pool did not come up; see $dir/log"
   done
 }
 
@@ -40,19 +70,11 @@ up() {
   mkdir -p "$dir"/{log,spool,execute,work}
   # Static slots whose claims are kept let the schedd start each job without the negotiator.
   cat >"$CONDOR_CONFIG" <<CONF
-RELEASE_DIR = /usr
-LIBEXEC = /usr/libexec/condor
+RELEASE_DIR = $prefix
 LOCAL_DIR = $dir
-LOCK = $dir/log
-RUN = $dir/log
+$(<"$(dirname "$0")/../internal/bench/peer/condor_loopback")
 DAEMON_LIST = MASTER COLLECTOR NEGOTIATOR SCHEDD STARTD
-NETWORK_INTERFACE = 127.0.0.1
-BIND_ALL_INTERFACES = false
-NO_DNS = true
-DEFAULT_DOMAIN_NAME = peer.invalid
-CONDOR_HOST = 127.0.0.1
 COLLECTOR_HOST = 127.0.0.1:${PEER_PORT:-9619}
-SHARED_PORT_PORT = ${PEER_PORT:-9619}
 SEC_DEFAULT_AUTHENTICATION_METHODS = FS
 ALLOW_READ = 127.0.0.1
 ALLOW_WRITE = $user@*
@@ -64,11 +86,6 @@ MEMORY = $((slots * 1024))
 NUM_SLOTS_TYPE_1 = $slots
 SLOT_TYPE_1 = cpus=1
 SLOT_TYPE_1_PARTITIONABLE = false
-RunBenchmarks = false
-STARTD_DETECT_GPUS =
-BASE_CGROUP =
-DOCKER =
-SINGULARITY =
 CLAIM_WORKLIFE = -1
 NEGOTIATOR_INTERVAL = 1
 NEGOTIATOR_MIN_INTERVAL = 0
@@ -77,13 +94,14 @@ SCHEDD_MIN_INTERVAL = 0
 UPDATE_INTERVAL = 5
 MAX_JOBS_PER_OWNER = 10000000
 MAX_JOBS_PER_SUBMISSION = 10000000
+${PEER_CONFIG:-}
 CONF
   [ "$EUID" != 0 ] || chown -R "$user" "$dir"
   cd "$dir"
   trap down EXIT # leave nothing behind if the start fails
-  start
+  start 60
   for _ in {1..60}; do
-    if [ "$("${as[@]}" condor_status -af Name 2>/dev/null | wc -l)" = "$slots" ]; then
+    if [ "$("${as[@]}" condor_status -af Cpus 2>/dev/null | awk '{n += $1} END {print n}')" = "$slots" ]; then
       trap - EXIT
       return
     fi
@@ -128,7 +146,7 @@ deep() {
   echo "status_s $(since "$t0")"
   down
   t0=$EPOCHREALTIME
-  start
+  start 3600
   echo "restart_s $(since "$t0")"
 }
 
@@ -143,6 +161,7 @@ down() {
 }
 
 case $cmd in
-  up | bench | deep | down) "$cmd" "$@" ;;
+  install | up | bench | deep | down) "$cmd" "$@" ;;
+  run) exec "${as[@]}" "$@" ;;
   *) usage ;;
 esac

@@ -17,16 +17,20 @@ func newFactoryCommand() *cobra.Command {
 		Long: `Keep as many pilots coming at a site as the grid can feed there. The site's file has these keys:
 
   join         the site's token, or @FILE
-  backend      local, slurm, ec2 or commands
+  backend      local, slurm, htcondor, kubernetes, ec2 or commands
   max_pilots, max_cores    the most that may exist, waiting or running; one is needed
   max_pending  the most that may be waiting to join (no limit)
   budget       limit, pilot_hour, per: day or month (all time); needed for ec2
-  pilot        cores, memory, disk, time, idle (4 cycles), notice (30s), tags, reclaimable (true),
+  pilot        cores, gpus, memory, disk, scratch, time, idle (4 cycles), notice (30s), tags, reclaimable (true),
                program (this one), token_file, proxy, setup, args
-  slurm        account, partition, qos, min_time, options
-  ec2          region, endpoint, credentials, image, instance_type, subnet, security_groups, launch_template
-  commands     start, list, stop, lag (the timeout)
-  name (the backend), dir (tess-factory), proxy, cycle (30s), timeout (1m), join_within (10m)
+  slurm        account, partition, qos, min_time, nodes, options
+  htcondor     ce, token_file, submit
+  kubernetes   server, ca_file, token_file, namespace, image, pod, container
+  ec2          region, endpoint, credentials, image, instance_type or instance_types, subnet or subnets,
+               security_groups, launch_template
+  commands     preset (pbs or lsf), start, list, stop, options, lag (the timeout)
+  name (the backend), dir (tess-factory), proxy, metrics, cycle (30s), timeout (1m),
+  join_within (10m), start_within (6h)
 
 When the factory stops, local pilots stop too. Others carry on, and end themselves once idle.`,
 		Args: cobra.NoArgs,

@@ -23,13 +23,16 @@ import (
 //go:embed condor_config
 var poolConfig string
 
+//go:embed condor_loopback
+var loopbackConfig string
+
 // ticks is a time in the whole seconds of HTCondor's clock.
 func (n *night) ticks(d time.Duration) int { return max(1, int(d.Seconds()*float64(n.Clock))) }
 
 // configure makes the folder of one machine of the pool, and returns the environment of its programs.
 func (n *night) configure(dir, own string) ([]string, error) {
 	config := fmt.Sprintf("RELEASE_DIR = %s\nLOCAL_DIR = %s\nCYCLE = %d\nLEASE = %d\n%s%s",
-		n.Condor, dir, n.ticks(cycle), n.ticks(scenario.Seconds(n.scenario.LeaseS())), poolConfig, own)
+		n.Condor, dir, n.ticks(cycle), n.ticks(scenario.Seconds(n.scenario.LeaseS())), loopbackConfig+poolConfig, own)
 	return n.environment(dir), home(config, dir, filepath.Join(dir, "log"), filepath.Join(dir, "spool"), filepath.Join(dir, "execute"))
 }
 

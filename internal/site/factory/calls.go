@@ -28,33 +28,56 @@ func (f *Factory) newName() string { return f.job.Prefix + strings.ToLower(rand.
 // A call asks the back end for some pilots.
 type call struct {
 	names []string
-	make  func(context.Context) (started int, err error)
+	make  func(context.Context) (started []string, err error)
 }
 
-// largestBatch is a fifth of the instances that EC2 lets an account start at once by default.
-const largestBatch = 200
-
-// calls names n new pilots, in as few calls as the back end allows.
+// calls names up to n new pilots, in as few calls as the back end allows.
 func (f *Factory) calls(n int) (calls []call) {
+	if b, ok := f.backend.(backend.Backfill); ok {
+		b.Patient = f.missed
+		f.backend = b
+	}
 	batcher, batches := f.backend.(backend.Batcher)
-	for n > 0 {
-		name, size := f.newName(), min(n, largestBatch)
-		c := call{[]string{name}, func(ctx context.Context) (int, error) { return 1, f.backend.Start(ctx, name) }}
-		if batches && size > 1 {
-			c = call{make: func(ctx context.Context) (int, error) { return batcher.StartBatch(ctx, name, size) }}
-			for i := range size {
-				c.names = append(c.names, backend.Member(name, i))
-			}
+	for batch := f.cfg.batch(); n >= batch.Least; {
+		name, size := f.newName(), min(n, batch.Most)
+		c := call{[]string{name}, func(ctx context.Context) ([]string, error) { return []string{name}, f.backend.Start(ctx, name) }}
+		if batches && (size > 1 || f.cfg.alwaysBatches()) {
+			c = call{backend.Members(name, size), func(ctx context.Context) ([]string, error) { return batcher.StartBatch(ctx, name, size) }}
 		}
 		calls, n = append(calls, c), n-len(c.names)
 	}
 	return calls
 }
 
+// settle enters what came of a call. The pilots that it started take the places that were kept for them.
+func (f *Factory) settle(c call, started []string, err error) {
+	inDoubt := err != nil && !errors.Is(err, backend.ErrThrottled) && !errors.Is(err, backend.ErrRefused)
+	for i, name := range c.names {
+		e := f.Pilots[name]
+		delete(f.Pilots, name)
+		if inDoubt { // if it turns up after all, it is stopped
+			e.Doomed, f.Pilots[name] = true, e
+		} else if err == nil && i < len(started) {
+			e.DueBy, f.Pilots[started[i]] = time.Now().Add(f.backend.Lag()), e
+		}
+	}
+}
+
+// sweep tidies up after the pilots that have ended, which may bring their logs.
+func (f *Factory) sweep(ctx context.Context, listed []backend.Pilot) error {
+	sweeper, ok := f.backend.(backend.Sweeper)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
+	defer cancel()
+	return sweeper.Sweep(ctx, listed)
+}
+
 // start asks for up to n pilots. It begins no call after one has failed or the timeout
 // has passed, so whatever a crash leaves in doubt is settled within two timeouts.
 func (f *Factory) start(ctx context.Context, n int) error {
-	if n == 0 {
+	if n < f.cfg.batch().Least {
 		return nil
 	}
 	now, timeout := time.Now(), f.cfg.Timeout.Std()
@@ -74,7 +97,7 @@ func (f *Factory) start(ctx context.Context, n int) error {
 			mu.Lock()
 			skip := saveErr != nil || failure != nil || ctx.Err() != nil || time.Since(now) > timeout
 			mu.Unlock()
-			var started int
+			var started []string
 			var err error
 			if !skip {
 				limited, cancel := context.WithTimeout(ctx, timeout)
@@ -84,16 +107,7 @@ func (f *Factory) start(ctx context.Context, n int) error {
 			mu.Lock()
 			defer mu.Unlock()
 			failure = cmp.Or(failure, err)
-			for i, name := range c.names {
-				switch {
-				case err != nil && !errors.Is(err, backend.ErrThrottled) && !errors.Is(err, backend.ErrRefused): // if it turns up after all, it is stopped
-					f.Pilots[name].Doomed = true
-				case err == nil && i < started:
-					f.Pilots[name].DueBy = time.Now().Add(f.backend.Lag())
-				default:
-					delete(f.Pilots, name)
-				}
-			}
+			f.settle(c, started, err)
 			return nil
 		})
 	}

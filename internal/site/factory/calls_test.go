@@ -16,12 +16,12 @@ type cloud struct {
 	calls, room int
 }
 
-func (c *cloud) StartBatch(_ context.Context, _ string, n int) (int, error) {
+func (c *cloud) StartBatch(_ context.Context, batch string, n int) ([]string, error) {
 	c.calls++
 	if c.room == 0 {
-		return 0, backend.ErrThrottled
+		return nil, backend.ErrThrottled
 	}
-	return min(n, c.room), nil
+	return backend.Members(batch, min(n, c.room)), nil
 }
 
 func TestAThrottleIsNoFailureAndAStuckPilotIsAProblem(t *testing.T) {

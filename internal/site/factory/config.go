@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ type Config struct {
 	Dir     string `yaml:"dir"`
 	Proxy   string `yaml:"proxy"`
 	Backend string `yaml:"backend"`
+	Metrics string `yaml:"metrics"` // the address at which to serve them
 
 	// A limit that is left out is nil. One of 0 lets nothing start.
 	MaxPilots  *int   `yaml:"max_pilots"`
@@ -30,14 +32,17 @@ type Config struct {
 	MaxPending *int   `yaml:"max_pending"`
 	Budget     Budget `yaml:"budget"`
 
-	Cycle      units.Duration `yaml:"cycle"`
-	Timeout    units.Duration `yaml:"timeout"`     // of each call to the back end
-	JoinWithin units.Duration `yaml:"join_within"` // of starting to run, or a pilot is stopped
+	Cycle       units.Duration `yaml:"cycle"`
+	Timeout     units.Duration `yaml:"timeout"`      // of each call to the back end
+	JoinWithin  units.Duration `yaml:"join_within"`  // of starting to run, or a pilot is stopped
+	StartWithin units.Duration `yaml:"start_within"` // of being asked for, or a site at which none runs has a problem
 
-	Pilot    PilotConfig             `yaml:"pilot"`
-	Slurm    *backend.SlurmConfig    `yaml:"slurm"`
-	EC2      *backend.EC2Config      `yaml:"ec2"`
-	Commands *backend.CommandsConfig `yaml:"commands"`
+	Pilot      PilotConfig               `yaml:"pilot"`
+	Slurm      *backend.SlurmConfig      `yaml:"slurm"`
+	HTCondor   *backend.HTCondorConfig   `yaml:"htcondor"`
+	Kubernetes *backend.KubernetesConfig `yaml:"kubernetes"`
+	EC2        *backend.EC2Config        `yaml:"ec2"`
+	Commands   *backend.CommandsConfig   `yaml:"commands"`
 
 	invitation *api.Invitation
 	tags       []string // that its pilots are known to have
@@ -53,8 +58,10 @@ type Budget struct {
 // PilotConfig describes one pilot.
 type PilotConfig struct {
 	Cores       int            `yaml:"cores"`
+	GPUs        int            `yaml:"gpus"`
 	Memory      units.Size     `yaml:"memory"`
 	Disk        units.Size     `yaml:"disk"`
+	Scratch     string         `yaml:"scratch"` // the folder for that disk, on the worker
 	Time        units.Duration `yaml:"time"`
 	Idle        units.Duration `yaml:"idle"`
 	Notice      units.Duration `yaml:"notice"`
@@ -80,6 +87,23 @@ func (c *Config) limit() int {
 	}
 	return min(most(c.MaxPilots), *c.MaxCores/c.Pilot.Cores)
 }
+
+// wholeNodes reports whether pilots come and go in allocations.
+func (c *Config) wholeNodes() bool { return c.Slurm != nil && c.Slurm.Nodes.Most > 0 }
+
+// largestBatch is a fifth of the instances that EC2 lets an account start at once by default.
+const largestBatch = 200
+
+// batch is how many pilots one call may ask for, if the back end takes several.
+func (c *Config) batch() backend.NodeRange {
+	if c.wholeNodes() {
+		return c.Slurm.Nodes
+	}
+	return backend.NodeRange{Least: 1, Most: largestBatch}
+}
+
+// alwaysBatches reports whether even one pilot is asked for as a batch.
+func (c *Config) alwaysBatches() bool { return c.wholeNodes() || c.EC2 != nil && c.EC2.Fleet() }
 
 // most is what a limit allows.
 func most(limit *int) int { return *cmp.Or(limit, new(math.MaxInt32)) }
@@ -114,15 +138,29 @@ func (c *Config) job() (backend.Job, error) {
 	if p.Proxy != "" {
 		args = append(args, "--proxy", p.Proxy)
 	}
+	if p.Scratch != "" {
+		args = append(args, "--dir", p.Scratch)
+	}
+	args = append(args, p.Args...)
+	ownScratch := slices.ContainsFunc(args, func(arg string) bool { return arg == "--dir" || strings.HasPrefix(arg, "--dir=") })
 	token, err := auth.FormatInvitation(c.invitation)
-	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: append(args, p.Args...), Setup: p.Setup, FactoryPaths: own,
-		Token: token, TokenFile: p.TokenFile, Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk), Time: p.Time.Std()}, err
+	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: args, Setup: p.Setup, FactoryPaths: own,
+		Token: token, TokenFile: p.TokenFile, Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk), Time: p.Time.Std(),
+		GPUs: p.GPUs, Notice: p.Notice.Std(), OwnScratch: ownScratch}, err
 }
 
 func (c *Config) backend(ctx context.Context, job backend.Job) (backend.Backend, error) {
 	switch c.Backend {
 	case "slurm":
-		return backend.Slurm{Job: job, SlurmConfig: *c.Slurm}, nil
+		slurm := backend.Slurm{Job: job, SlurmConfig: *c.Slurm}
+		if c.wholeNodes() {
+			return backend.Backfill{Slurm: slurm}, nil
+		}
+		return slurm, nil
+	case "htcondor":
+		return backend.HTCondor{Job: job, Config: *c.HTCondor}, nil
+	case "kubernetes":
+		return backend.NewKubernetes(job, *c.Kubernetes)
 	case "commands":
 		return backend.Commands{Job: job, Config: *c.Commands}, nil
 	case "ec2":

@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -81,6 +83,12 @@ func (f *Factory) Run(ctx context.Context) error {
 	for _, e := range f.Pilots {
 		e.connected = e.Joined // until the matchmaker says otherwise
 	}
+	shown := newMetrics(f.cfg)
+	closeMetrics, err := shown.serve(ctx, f.cfg.Metrics)
+	if err != nil {
+		return err
+	}
+	defer closeMetrics()
 	f.log.Info("lending", "factory", f.cfg.id(), "backend", f.cfg.Backend, "pilots", f.cfg.limit(), "cores_each", f.cfg.Pilot.Cores)
 	tick := time.NewTicker(f.cfg.Cycle.Std())
 	defer tick.Stop()
@@ -91,6 +99,7 @@ func (f *Factory) Run(ctx context.Context) error {
 			said = err.Error()
 			f.log.Warn(said)
 		}
+		shown.update(f)
 		select {
 		case <-tick.C:
 		case <-ctx.Done():
@@ -125,14 +134,15 @@ func (f *Factory) cycle(ctx context.Context) error {
 	if offerErr != nil {
 		f.excuse(ended)
 	}
-	for name, e := range ended {
-		f.keepFailureLog(now, name, e)
+	sweepErr := f.sweep(ctx, listed)
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(ended))) { // a batch's first is the likeliest to have a log
+		f.keepFailureLog(now, name, ended[name])
 	}
 	var starts int
 	if offerErr == nil {
 		starts = granted(answer, f.decide(now, int(answer.GetWanted())))
 	}
-	return errors.Join(offerErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
+	return errors.Join(offerErr, sweepErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
 }
 
 // keepFailureLog keeps the log of the last pilot that failed, and no other.

@@ -14,7 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/site/factory/backend/slurmtest"
+	"example.org/tess/internal/site/factory/backend/peertest"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -128,7 +128,7 @@ func TestATaskFinishesOnLocalPilotsThroughCancelsAndCrashes(t *testing.T) {
 }
 
 func TestATaskFinishesOnRealSlurmThroughCancelsAndCrashes(t *testing.T) {
-	cluster := slurmtest.Start(t)
+	cluster := peertest.Slurm(t, 1)
 	s := newSite(t, cluster.Dir, "backend: slurm\nmax_cores: 7\npilot: {cores: 2, memory: 1GiB, time: 2h, idle: 2s, notice: 500ms}\nslurm: {min_time: 10m}", cluster.Command)
 	pilots := func() []string {
 		out, err := cluster.Command("squeue", "--noheader", "--format=%i").Output()
@@ -145,12 +145,21 @@ func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
 	for name, config := range map[string]string{
 		"pilots fail": "backend: local\npilot: {cores: 1, setup: 'echo the module is missing; false'}",
 		// A refused request keeps its place under the limit for the lag, in case it turns up.
-		"requests fail": "backend: commands\npilot: {cores: 1}\ncommands: {start: 'echo the module is missing >&2; false', list: ':', stop: ':', lag: 1h}",
+		"requests fail":        "backend: commands\npilot: {cores: 1}\ncommands: {start: 'echo the module is missing >&2; false', list: ':', stop: ':', lag: 1h}",
+		"pilots are held":      "backend: commands\npilot: {cores: 1}\ncommands: {start: ':', list: 'echo ${TESS_PREFIX}1 held 7 the module is missing', stop: ':', lag: 1h}",
+		"pilots wait for ever": "backend: commands\nstart_within: 1s\npilot: {cores: 1}\ncommands: {start: ':', list: 'echo ${TESS_PREFIX}1 odd 7 the module is missing', stop: ':', lag: 1h}",
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t, t.TempDir(), "max_pilots: 2\n"+config, plain)
-			s.Run("submit", "--count", "9", "--", "true")
+			task, other := s.Run("submit", "--count", "9", "--", "true"), s.Run("submit", "--cores", "2", "--", "true")
 			s.start()
+			s.Eventually("why to name the site", func() bool {
+				why := s.Run("why", task)
+				return strings.Contains(why, "site r0-s0 could run it") && strings.Contains(why, "the module is missing")
+			})
+			if why := s.Run("why", other); strings.Contains(why, "r0-s0") {
+				t.Errorf("of a job that would not fit there: %s", why)
+			}
 			s.Eventually("the problem", func() bool {
 				stdout, stderr, code := s.Try("grid", "--check")
 				return code == 1 && strings.Contains(stdout+stderr, "the module is missing")
@@ -160,7 +169,7 @@ func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
 }
 
 func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {
-	cluster := slurmtest.Start(t)
+	cluster := peertest.Slurm(t, 1)
 	s := newSite(t, cluster.Dir, "backend: slurm\nmax_pilots: 2\npilot: {cores: 1, memory: 1GiB, time: 2h, idle: 1s}", cluster.Command)
 	s.check(cluster.Command("scontrol", "update", "PartitionName=main", "State=DOWN").Run()) // until the controller restarts
 	task := s.Run("submit", "--count", "9", "--memory", "100MB", "--", "true")

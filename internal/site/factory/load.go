@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -19,7 +19,6 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/localpath"
-	"example.org/tess/internal/site/factory/backend"
 	"example.org/tess/internal/syntax/textfile"
 	"example.org/tess/internal/syntax/units"
 )
@@ -28,7 +27,8 @@ import (
 // parseArgs, if set, says whether this program's pilot would accept the file's pilot.args.
 func Load(path string, parseArgs func([]string) error) (*Config, error) {
 	c := &Config{Dir: "tess-factory", Cycle: units.Duration(30 * time.Second), Timeout: units.Duration(time.Minute),
-		JoinWithin: units.Duration(10 * time.Minute), Pilot: PilotConfig{Reclaimable: true, Notice: units.Duration(30 * time.Second)}}
+		JoinWithin: units.Duration(10 * time.Minute), StartWithin: units.Duration(6 * time.Hour),
+		Pilot: PilotConfig{Reclaimable: true, Notice: units.Duration(30 * time.Second)}}
 	l := &loader{Config: c, path: path, parseArgs: parseArgs}
 	if err := cmp.Or(textfile.ReadYAML(path, c), textfile.ReadYAML(path, &l.document)); err != nil {
 		return nil, err
@@ -88,11 +88,13 @@ func (l *loader) factory() {
 	l.need(l.Cycle.Std() >= 10*time.Millisecond, "cycle", "must be at least 10ms")
 	l.need(l.Timeout > 0, "timeout", "must be more than 0")
 	l.need(l.JoinWithin > 0, "join_within", "must be more than 0")
+	l.need(l.StartWithin > 0, "start_within", "must be more than 0")
+	_, _, err := net.SplitHostPort(l.Metrics)
+	l.need(err == nil || l.Metrics == "", "metrics", "must be an address like 127.0.0.1:7446")
 
 	if file, ok := strings.CutPrefix(l.Join, "@"); ok {
 		l.Join = "@" + l.resolve("join", file)
 	}
-	var err error
 	l.invitation, err = auth.ReadInvitation(l.Join)
 	l.need(err == nil, "join", `must be the site's token, or its file after an @ as in "@site.token": %v`, err)
 	if err != nil {
@@ -124,44 +126,6 @@ func (l *loader) limits() {
 	l.need(l.Pilot.Time > 0 || !paid && l.Backend != "slurm", "pilot.time", "must say how long a pilot may run")
 }
 
-// site checks the back end and its section.
-func (l *loader) site() {
-	p := &l.Pilot
-	l.need(l.Slurm == nil || l.Backend == "slurm", "slurm", "is given, but the backend is %s", l.Backend)
-	l.need(l.EC2 == nil || l.Backend == "ec2", "ec2", "is given, but the backend is %s", l.Backend)
-	l.need(l.Commands == nil || l.Backend == "commands", "commands", "is given, but the backend is %s", l.Backend)
-	switch l.Backend {
-	case "local":
-		if filepath.IsAbs(p.Program) && p.Setup == "" { // which could fetch it
-			_, err := exec.LookPath(p.Program)
-			l.need(err == nil, "pilot.program", "cannot be run: %v", err)
-		}
-	case "slurm":
-		l.Slurm = cmp.Or(l.Slurm, &backend.SlurmConfig{})
-		l.need(l.Slurm.MinTime <= p.Time, "slurm.min_time", "is longer than pilot.time")
-	case "commands":
-		l.Commands = cmp.Or(l.Commands, &backend.CommandsConfig{})
-		l.Commands.Lag = cmp.Or(l.Commands.Lag, l.Timeout)
-		l.need(l.Commands.Start != "", "commands.start", "is missing")
-		l.need(l.Commands.List != "", "commands.list", "is missing")
-		l.need(l.Commands.Stop != "", "commands.stop", "is missing")
-	case "ec2":
-		l.EC2 = cmp.Or(l.EC2, &backend.EC2Config{})
-		l.need(l.MaxCores != nil, "max_cores", "must cap a cloud site")
-		l.need(l.EC2.Region != "", "ec2.region", "is missing")
-		l.need(l.EC2.InstanceType != "", "ec2.instance_type", "is missing")
-		l.need(l.EC2.Image != "" || l.EC2.LaunchTemplate != "", "ec2.image", "or launch_template is needed")
-		l.need(l.EC2.Credentials != "", "ec2.credentials", "must be a file with an access key and a secret key, or sdk to search the SDK's usual places")
-		l.need(p.TokenFile != "", "pilot.token_file", "must name a file on the instance that holds the site's token, since jobs can read an instance's user data")
-		if l.EC2.Credentials != "sdk" {
-			l.EC2.Credentials = l.resolve("ec2.credentials", l.EC2.Credentials)
-		}
-		p.Program = cmp.Or(p.Program, "tess")
-	default:
-		l.need(false, "backend", "must be local, slurm, ec2 or commands")
-	}
-}
-
 func (l *loader) pilot() {
 	p := &l.Pilot
 	p.Idle = cmp.Or(p.Idle, 4*l.Cycle)
@@ -170,9 +134,12 @@ func (l *loader) pilot() {
 	// Batch systems count in megabytes, so a bare number is likely to mean those.
 	l.need(p.Memory == 0 || p.Memory >= 16*units.MiB, "pilot.memory", "is only %d bytes; give it a unit, like 16GB", int64(p.Memory))
 	l.need(p.Disk == 0 || p.Disk >= 16*units.MiB, "pilot.disk", "is only %d bytes; give it a unit, like 100GB", int64(p.Disk))
+	l.need(p.GPUs >= 0 && p.GPUs <= 64, "pilot.gpus", "must be from 0 to 64")
+	l.need(p.Scratch == "" || filepath.IsAbs(p.Scratch) && !strings.Contains(p.Scratch, "$"), "pilot.scratch", "must be a whole path on the worker; for one that a variable names, export TMPDIR in pilot.setup")
 	for _, arg := range p.Args {
 		flag, _, _ := strings.Cut(arg, "=")
 		l.need(!slices.Contains([]string{"--slots", "--name"}, flag), "pilot.args", "cannot set %s, by which the factory counts pilots against its limits", flag)
+		l.need(flag != "--gpus", "pilot.args", "cannot set --gpus: use pilot.gpus, so that they are asked for and offered")
 	}
 	l.tags = slices.Clone(p.Tags)
 	if p.Program != "" {

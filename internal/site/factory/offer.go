@@ -82,7 +82,7 @@ func least[T int64 | float64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a))
 // request describes a pilot like those that have joined, or for a trial, the best that the site's file allows.
 func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRequest {
 	p, had := f.cfg.Pilot, f.seen.most()
-	asked := resource.Vector{Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk)}
+	asked := resource.Vector{Cores: p.Cores, GPUs: p.GPUs, Memory: int64(p.Memory), Disk: int64(p.Disk)}
 	tags := slices.Concat(f.cfg.tags, f.seen.tags)
 	if trial {
 		had = size{}
@@ -99,10 +99,14 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 	if f.seen.joins == 0 { // those that it has heard are old, and may be of another file
 		had = size{Vector: asked.Or(had.Vector)}
 	}
-	had.Cores = asked.Cores // which a pilot lends whatever its machine has
+	had.Cores, had.GPUs = asked.Cores, asked.GPUs // which every pilot that joins lends
+	idle := p.Idle.Std().Seconds()
+	if f.cfg.wholeNodes() { // dismissing a pilot would not free its node
+		idle = 0
+	}
 	return &api.OfferRequest{
 		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
-		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"), Holding: f.holding(lendable),
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: idle, Problem: strings.ToValidUTF8(problem, "?"), Holding: f.holding(lendable),
 		Machine: &api.Machine{
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
 			Total: api.NewResources(asked.Or(had.Vector).Min(had.Or(asked))),

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.org/tess/api"
@@ -25,6 +26,10 @@ type policy struct {
 	wanted *int
 	// started is when the site's file was read.
 	started time.Time
+	// observed is when the back end last listed its pilots.
+	observed time.Time
+	// missed means that a job sized for a hole did not start, and no pilot has joined since. The holes may not be open to this account.
+	missed bool
 	// joins counts the pilots that have joined since.
 	joins int
 }
@@ -42,8 +47,8 @@ func (p policy) ask(name string, now, dueBy time.Time) {
 // A pilot that still holds a lease stays, listed or not: a batch system that
 // has lost its state forgets jobs that are running. So does one that has yet to
 // join, while the list may lag: a cloud can show it once and then leave it out.
-func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string]*entry) {
-	ended = map[string]*entry{}
+func (p *policy) observe(now time.Time, listed []backend.Pilot) (ended map[string]*entry) {
+	ended, p.observed = map[string]*entry{}, now
 	// A later period only: a clock that steps back must not renew the budget.
 	if period := now.UTC().Format(map[string]string{"day": "2006-01-02", "month": "2006-01"}[p.cfg.Budget.Per]); len(period) != len(p.Period) {
 		p.Period = period
@@ -53,10 +58,10 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 	for _, e := range p.Pilots {
 		e.listed = nil
 	}
+	p.adopt(now, listed)
+	begun := map[string]bool{}
 	for _, pilot := range listed {
-		if p.Pilots[pilot.Name] == nil { // the ledger was lost, or this one turned up very late
-			p.ask(pilot.Name, now, now)
-		}
+		begun[pilot.Allocation] = true
 		e := p.Pilots[pilot.Name]
 		e.listed = append(e.listed, pilot)
 		if pilot.State == backend.Running && e.Running.IsZero() {
@@ -64,7 +69,9 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 		}
 	}
 	for _, name := range p.names() {
-		if e := p.Pilots[name]; e.listed == nil && !e.connected && (e.Joined || now.After(e.DueBy)) {
+		if e := p.Pilots[name]; e.listed == nil && !e.Joined && e.Running.IsZero() && begun[backend.Batch(name)] {
+			delete(p.Pilots, name) // its allocation has started with fewer nodes
+		} else if e.listed == nil && !e.connected && (e.Joined || now.After(e.DueBy)) {
 			e.charged = min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
 			p.Spent += e.charged
 			delete(p.Pilots, name)
@@ -74,6 +81,31 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 	return ended
 }
 
+// adopt enters the listed pilots that the ledger lacks. One that the back end has named takes a place that was kept for its batch.
+// For any other, the ledger was lost or it has turned up very late.
+func (p policy) adopt(now time.Time, listed []backend.Pilot) {
+	shown, kept := map[string]bool{}, map[string][]string{}
+	for _, pilot := range listed {
+		shown[pilot.Name] = true
+	}
+	for _, name := range p.names() {
+		if e, batch := p.Pilots[name], backend.Batch(name); !shown[name] && !e.Joined && backend.IsMember(name) {
+			kept[batch] = append(kept[batch], name)
+		}
+	}
+	for _, pilot := range listed {
+		batch := backend.Batch(pilot.Name)
+		switch places := kept[batch]; {
+		case p.Pilots[pilot.Name] != nil:
+		case len(places) > 0 && !backend.IsMember(pilot.Name):
+			p.Pilots[pilot.Name], kept[batch] = p.Pilots[places[0]], places[1:]
+			delete(p.Pilots, places[0])
+		default:
+			p.ask(pilot.Name, now, now)
+		}
+	}
+}
+
 // hear records which pilots hold a lease, and which have held one. A new one proves that the site works.
 // One that holds a lease counts against the limits, though the ledger has lost it or has just taken it for ended.
 func (p *policy) hear(now time.Time, answer *api.OfferResponse, ended map[string]*entry) {
@@ -81,6 +113,7 @@ func (p *policy) hear(now time.Time, answer *api.OfferResponse, ended map[string
 		if !e.Joined {
 			p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
 			p.joins++
+			p.missed = false
 		}
 		e.connected, e.Joined = connected, true
 	}
@@ -171,8 +204,11 @@ func (p policy) startable(now time.Time) int {
 	switch {
 	case now.Before(p.NotBefore) || most(p.cfg.MaxPending) == 0:
 		return 0
-	case p.Failures > 1: // one at a time, until one joins
-		return min(n, max(1-len(p.coming()), 0))
+	case p.Failures > 1: // one call at a time, until one joins
+		n = min(n, p.cfg.batch().Least-len(p.coming()))
+	}
+	if n < p.cfg.batch().Least {
+		return 0
 	}
 	return n
 }
@@ -214,6 +250,22 @@ func (p policy) problem() string {
 			return fmt.Sprintf("pilot %s cannot start: %s", e.listed[0].Name, e.listed[0].Stuck)
 		}
 	}
+	return p.stalled()
+}
+
+// stalled covers every cause that no back end knows to be lasting: no pilot runs, and one has waited for long.
+func (p policy) stalled() string {
+	for _, e := range p.Pilots {
+		if e.connected || !e.Running.IsZero() && !e.Doomed {
+			return ""
+		}
+	}
+	for _, name := range p.names() {
+		e := p.Pilots[name]
+		if within := p.cfg.StartWithin; within > 0 && len(e.listed) > 0 && e.listed[0].State == backend.Pending && !e.Joined && p.observed.Sub(e.Asked) > within.Std() {
+			return strings.TrimSuffix(fmt.Sprintf("no pilot runs, and %s has waited for over %s: %s", name, within.Human(), cmp.Or(e.listed[0].Stuck, e.listed[0].Waits)), ": ")
+		}
+	}
 	return ""
 }
 
@@ -231,7 +283,10 @@ func (p *policy) decide(now time.Time, wanted int) int {
 		wanted = min(wanted, *last)
 	}
 	coming := len(p.coming())
-	return max(min(wanted-coming, p.startable(now), most(p.cfg.MaxPending)-coming), 0)
+	if wanted <= coming {
+		return 0
+	}
+	return max(min(max(wanted-coming, p.cfg.batch().Least), p.startable(now), most(p.cfg.MaxPending)-coming), 0)
 }
 
 // withdraw dooms the waiting pilots that have had no work in sight for as long as a running one would wait.
@@ -242,27 +297,52 @@ func (p policy) withdraw(now time.Time, wanted int) {
 	} else if p.Surplus.IsZero() {
 		p.Surplus = now
 	} else if now.Sub(p.Surplus) >= p.cfg.Pilot.Idle.Std() {
+		needed := allocations(coming[surplus:])
 		for _, e := range coming[:surplus] {
-			e.Doomed = e.Running.IsZero() && e.listed != nil
+			e.Doomed = e.Running.IsZero() && e.listed != nil && !needed[e.allocation()]
 		}
 	}
 }
 
+func (e *entry) allocation() string {
+	if len(e.listed) == 0 {
+		return ""
+	}
+	return e.listed[0].Allocation
+}
+
+// allocations are those in which one of some pilots is not doomed.
+func allocations(pilots []*entry) map[string]bool {
+	set := map[string]bool{}
+	for _, e := range pilots {
+		if !e.Doomed && e.allocation() != "" {
+			set[e.allocation()] = true
+		}
+	}
+	return set
+}
+
 // abandon dooms the pilots that run and do not join. It is only for cycles in which the matchmaker answered.
+// Some bad nodes in an allocation that works are no failure of the site's.
 func (p policy) abandon(now time.Time) {
+	working := allocations(slices.DeleteFunc(slices.Collect(maps.Values(p.Pilots)), func(e *entry) bool { return !e.Joined }))
 	for _, e := range p.coming() {
 		if !e.Running.IsZero() && now.Sub(e.Running) > p.cfg.JoinWithin.Std() {
 			e.Doomed = true
-			p.fail(now, fmt.Sprintf("a pilot ran for %s without reaching the grid", p.cfg.JoinWithin.Human()))
+			if !working[e.allocation()] {
+				p.fail(now, fmt.Sprintf("a pilot ran for %s without reaching the grid", p.cfg.JoinWithin.Human()))
+			}
 		}
 	}
 }
 
 // replaceStuck dooms the pilots that the back end will not start, which would stand in for ones that it might.
 // One from before the site's file was read may have been asked for wrongly, and goes at once.
-func (p policy) replaceStuck(now time.Time) {
+func (p *policy) replaceStuck(now time.Time) {
 	for _, e := range p.coming() {
 		switch {
+		case len(e.listed) > 0 && e.listed[0].Missed && e.Running.IsZero():
+			e.Doomed, p.missed = true, true
 		case len(e.listed) == 0 || e.listed[0].Stuck == "":
 			e.stuck = time.Time{}
 		case e.Asked.Before(p.started):
@@ -276,7 +356,8 @@ func (p policy) replaceStuck(now time.Time) {
 	}
 }
 
-// stops dooms the pilots that are past their time or the limits, and returns all doomed ones that are still listed.
+// stops dooms the pilots that are past their time or the limits, or were held or evicted after they had joined.
+// It returns the doomed ones that are still listed. Of an allocation it returns one, once all are doomed.
 func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	names := p.names()
 	slices.SortStableFunc(names, func(a, b string) int { return p.Pilots[b].Asked.Compare(p.Pilots[a].Asked) })
@@ -286,14 +367,23 @@ func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 		e := p.Pilots[name]
 		life := *cmp.Or(e.Time, new(p.cfg.Pilot.Time.Std()))
 		if over && staying(e) && e.listed != nil {
-			e.Doomed = true
+			for _, other := range p.Pilots {
+				other.Doomed = other.Doomed || other == e || e.allocation() != "" && other.allocation() == e.allocation()
+			}
 			over = p.room(staying) < 0
 		}
 		if life > 0 && !e.Running.IsZero() && now.Sub(e.Running) > life+overtime/2 {
 			e.Doomed = true
 		}
-		if e.Doomed {
+		if e.Joined && len(e.listed) == 1 && e.listed[0].Stuck != "" && !e.listed[0].MayStart {
+			e.Doomed = true
+		}
+	}
+	spared := allocations(slices.Collect(maps.Values(p.Pilots)))
+	for _, name := range names {
+		if e := p.Pilots[name]; e.Doomed && !spared[e.allocation()] {
 			stops = append(stops, e.listed...)
+			spared[e.allocation()] = e.allocation() != ""
 		}
 	}
 	return stops

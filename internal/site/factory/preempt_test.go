@@ -4,12 +4,12 @@ import (
 	"strings"
 	"testing"
 
-	"example.org/tess/internal/site/factory/backend/slurmtest"
+	"example.org/tess/internal/site/factory/backend/peertest"
 )
 
 // Slurm signals every process. The program saves only then, and a child that had taken the signal would shorten its sum.
 func TestTheSaveThatAnswersARealPreemptionIsKeptWhole(t *testing.T) {
-	cluster := slurmtest.Start(t)
+	cluster := peertest.Slurm(t, 1)
 	s := newSite(t, cluster.Dir, "backend: slurm\nmax_cores: 1\npilot: {cores: 1, memory: 1GiB, time: 2h, idle: 2s, notice: 15s}\nslurm: {partition: low}", cluster.Command)
 	task := s.Run("submit", "--memory", "100MB", "--checkpoint", "state", "--save-every", "1h", "--", "sh", "-c", `
 [ ! -e state ] || exec cat state

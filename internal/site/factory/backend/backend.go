@@ -1,11 +1,12 @@
 // Package backend starts, lists and stops pilots on the systems that lend machines:
-// this machine, Slurm, EC2, or whatever an admin's commands drive.
+// this machine, Slurm, HTCondor, Kubernetes, EC2, or whatever an admin's commands drive.
 package backend
 
 import (
 	"context"
 	"errors"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -24,8 +25,12 @@ type Pilot struct {
 	Name     string
 	ID       string // the back end's own
 	State    State
-	Stuck    string // why it is pending, if waiting will not change that
+	Waits    string // why it is pending, if the back end says
+	Stuck    string // that, if waiting will not change it
 	MayStart bool   // all the same, since that reason is not always lasting
+	// Allocation is its batch, if those start and end together. Stopping one of them stops them all.
+	Allocation string
+	Missed     bool // that was sized for a hole which has passed
 }
 
 // ErrThrottled means that the back end works, but takes no more calls just now. The call did nothing.
@@ -36,13 +41,37 @@ var ErrRefused = errors.New("refused")
 
 // A Batcher starts many pilots in one call.
 type Batcher interface {
-	// StartBatch asks for the pilots that Member names for 0 to n-1, and returns how many of the first it has started.
-	// After an error they may still appear.
-	StartBatch(ctx context.Context, batch string, n int) (started int, err error)
+	// StartBatch asks for up to n pilots, and names those that it has started. After an error they may still appear.
+	// They are the batch's Members, unless the back end chooses how their names end.
+	StartBatch(ctx context.Context, batch string, n int) (started []string, err error)
 }
 
-// Member names one of a batch's pilots.
-func Member(batch string, i int) string { return batch + batchMark + strconv.Itoa(i) }
+// A Sweeper keeps something of a pilot that has ended.
+type Sweeper interface {
+	// Sweep takes the last list, and removes what is left of other pilots, but for their Logs.
+	Sweep(ctx context.Context, listed []Pilot) error
+}
+
+// Members names the first n of a batch's pilots.
+func Members(batch string, n int) (names []string) {
+	for i := range n {
+		names = append(names, batch+batchMark+strconv.Itoa(i))
+	}
+	return names
+}
+
+// IsMember reports whether Members could have given a name.
+func IsMember(name string) bool {
+	_, number, _ := strings.Cut(name, batchMark)
+	_, err := strconv.Atoi(number)
+	return err == nil
+}
+
+// Batch is the name under which a pilot was asked for.
+func Batch(name string) string {
+	batch, _, _ := strings.Cut(name, batchMark)
+	return batch
+}
 
 const batchMark = "."
 

@@ -2,7 +2,6 @@ package backend
 
 import (
 	"errors"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,8 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/platform/waittest"
-	"example.org/tess/internal/site/factory/backend/slurmtest"
-	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/site/factory/backend/peertest"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -25,7 +23,7 @@ const (
 PATH=/usr/bin:/bin
 notes=$(dirname "$0")/$5
 trap 'echo > "$notes.noticed"; exit' TERM
-{ cat "${3#@}"; printf '%s\n' "$@" "end=$SLURM_JOB_END_TIME"; } > "$notes.new"
+{ cat "${3#@}"; printf '%s\n' "$@" "end=$SLURM_JOB_END_TIME" "gpus=$CUDA_VISIBLE_DEVICES"; } > "$notes.new"
 mv "$notes.new" "$notes.began"
 while [ -d "$(dirname "$0")" ] && [ ! -e "$notes.quit" ]; do sleep 0.05 & wait $!; done
 `
@@ -112,13 +110,7 @@ func TestCommands(t *testing.T) {
 }
 
 func TestEC2AgainstAMock(t *testing.T) {
-	job, mock := newJob(t, t.TempDir()), &mockEC2{t: t, bin: t.TempDir()}
-	server := httptest.NewServer(mock)
-	defer server.Close()
-	job.TokenFile = mock.bin + "/token"
-	cfg := EC2Config{Region: "test-1", Endpoint: server.URL, Credentials: mock.bin + "/keys", Image: "ami-1", InstanceType: "m7a.large"}
-	check(t, os.WriteFile(job.TokenFile, []byte(token+"\n"), 0o600), os.WriteFile(cfg.Credentials, []byte("key\r\nsecret\r\n"), 0o600),
-		os.WriteFile(mock.bin+"/shutdown", []byte("#!/bin/sh\necho \"$*\" >> \"$0.notes\"\n"), 0o755))
+	job, cfg, mock := startMockEC2(t)
 	conforms(t, job, func(job Job) Backend {
 		e, err := NewEC2(t.Context(), job, cfg, 0.25)
 		check(t, err)
@@ -130,8 +122,8 @@ func TestEC2AgainstAMock(t *testing.T) {
 
 	e, err := NewEC2(t.Context(), job, cfg, 0.25)
 	check(t, err, os.WriteFile(mock.bin+"/cloud-init", []byte("#!/bin/sh\necho $INDEX\n"), 0o755))
-	if started, err := e.StartBatch(t.Context(), "tess-a-3", 5); started != 2 || err != nil {
-		t.Fatalf("with room for 2 of 5, one call started %d: %v", started, err)
+	if started, err := e.StartBatch(t.Context(), "tess-a-3", 5); len(started) != 2 || err != nil {
+		t.Fatalf("with room for 2 of 5, one call started %v: %v", started, err)
 	}
 	pilots, err := e.List(t.Context())
 	check(t, err)
@@ -139,9 +131,9 @@ func TestEC2AgainstAMock(t *testing.T) {
 		t.Fatalf("the batch is listed as %v", pilots)
 	}
 	for i, p := range pilots {
-		awaitFile(t, filepath.Join(filepath.Dir(job.Program), Member("tess-a-3", i)+".began"))
+		awaitFile(t, filepath.Join(filepath.Dir(job.Program), Members("tess-a-3", 2)[i]+".began"))
 		check(t, e.Stop(t.Context(), p))
-		if p.Name != Member("tess-a-3", i) {
+		if p.Name != Members("tess-a-3", 2)[i] {
 			t.Errorf("pilot %d of the batch is listed as %s", i, p.Name)
 		}
 		waittest.Until(t, "it has ended", mock.instances[3+i].ended.Load)
@@ -155,24 +147,19 @@ func TestEC2AgainstAMock(t *testing.T) {
 }
 
 func TestRealSlurm(t *testing.T) {
-	cluster := slurmtest.Start(t)
-	if os.Getuid() == 0 { // the cluster runs only its own user's jobs
-		bin := t.TempDir()
-		for _, name := range []string{"sbatch", "squeue", "scancel"} {
-			wrapper := "#!/bin/sh\nPATH=" + cmdline.Join([]string{os.Getenv("PATH")}) + " exec " + cmdline.Join(cluster.Command(name).Args) + ` "$@"`
-			check(t, os.WriteFile(filepath.Join(bin, name), []byte(wrapper), 0o755))
-		}
-		t.Setenv("PATH", bin+":"+os.Getenv("PATH"))
-	}
+	cluster := peertest.Slurm(t, 1)
+	cluster.Expose("sbatch", "squeue", "scancel", "sinfo")
+	t.Setenv("SCANCEL_PARTITION", "high")
 	t.Setenv("SQUEUE_PARTITION", "high")
 	job := newJob(t, cluster.Dir)
 	cfg := SlurmConfig{Account: "physics", Partition: "low", MinTime: units.Duration(10 * time.Minute)}
 	conforms(t, job, func(job Job) Backend { return Slurm{job, cfg} })
 
 	s := Slurm{job, cfg}
+	s.Disk, s.GPUs = 1<<30, 2 // its nodes declare no TmpDisk
 	check(t, s.Start(t.Context(), "tess-a-3"))
-	if began := awaitFile(t, cluster.Dir+"/tess-a-3.began"); strings.Contains(began, "end=\n") {
-		t.Error("the pilot is not told when its allocation ends")
+	if began := awaitFile(t, cluster.Dir+"/tess-a-3.began"); strings.Contains(began, "end=\n") || !strings.Contains(began, "gpus=0,1\n") {
+		t.Errorf("the pilot is not told when its allocation ends, or which GPUs it has:\n%s", began)
 	}
 	pilots, err := s.List(t.Context())
 	check(t, err)

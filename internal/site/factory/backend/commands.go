@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -13,8 +14,11 @@ import (
 // CommandsConfig is the commands section of a site's file. Each command is run by
 // /bin/sh, and is told everything through its environment, never by substitution.
 type CommandsConfig struct {
+	Preset  string   `yaml:"preset"`  // gives the commands that are left out
+	Options []string `yaml:"options"` // the arguments of start
+
 	Start string         `yaml:"start"` // gets the pilot's script on standard input
-	List  string         `yaml:"list"`  // prints NAME STATE [ID] for each pilot
+	List  string         `yaml:"list"`  // prints NAME STATE [ID [REASON]] for each pilot
 	Stop  string         `yaml:"stop"`
 	Lag   units.Duration `yaml:"lag"` // how long list may omit a pilot after start
 }
@@ -27,12 +31,16 @@ type Commands struct {
 
 func (c Commands) environment(p Pilot) []string {
 	return []string{"TESS_PREFIX=" + c.Prefix, "TESS_PILOT=" + p.Name, "TESS_ID=" + p.ID, "TESS_LOG=" + c.Log(p.Name),
-		fmt.Sprint("TESS_CORES=", c.Cores), fmt.Sprint("TESS_MEMORY_MB=", (c.Memory+1<<20-1)>>20),
-		fmt.Sprint("TESS_DISK_MB=", (c.Disk+1<<20-1)>>20), "TESS_MINUTES=" + minutes(c.Time)}
+		fmt.Sprint("TESS_CORES=", c.Cores), fmt.Sprint("TESS_MEMORY_MB=", mebibytes(c.Memory)),
+		fmt.Sprint("TESS_DISK_MB=", mebibytes(c.neededDisk())), fmt.Sprint("TESS_GPUS=", c.GPUs), "TESS_MINUTES=" + minutes(c.Time)}
 }
 
-func (c Commands) run(ctx context.Context, which, command, stdin string, p Pilot) (string, error) {
-	out, err := run(ctx, stdin, c.environment(p), "/bin/sh", "-ec", command)
+func shell(command string, args []string) []string {
+	return append([]string{"/bin/sh", "-ec", command, "/bin/sh"}, args...)
+}
+
+func (c Commands) run(ctx context.Context, which, command, stdin string, p Pilot, args ...string) (string, error) {
+	out, err := run(ctx, stdin, c.environment(p), shell(command, args)...)
 	if err != nil {
 		return "", fmt.Errorf("the %s command: %w", which, err)
 	}
@@ -41,7 +49,7 @@ func (c Commands) run(ctx context.Context, which, command, stdin string, p Pilot
 
 // Start implements Backend.
 func (c Commands) Start(ctx context.Context, name string) error {
-	_, err := c.run(ctx, "start", c.Config.Start, c.script(name, "", "exec"), Pilot{Name: name})
+	_, err := c.run(ctx, "start", c.Config.Start, c.script(name, "", "exec"), Pilot{Name: name}, c.Config.Options...)
 	return err
 }
 
@@ -51,10 +59,17 @@ func (c Commands) List(ctx context.Context) (pilots []Pilot, err error) {
 	for line := range strings.Lines(out) {
 		f := append(strings.Fields(line), "", "", "")
 		p := Pilot{Name: f[0], ID: f[2], State: Pending}
-		if strings.EqualFold(f[1], "running") {
+		switch state, reason := strings.ToLower(f[1]), strings.TrimSpace(strings.Join(f[3:], " ")); state {
+		case "ended":
+			continue
+		case "running":
 			p.State = Running
+		case "stuck", "held":
+			p.Stuck = cmp.Or(reason, "it is "+state)
+		default:
+			p.Waits = reason
 		}
-		if strings.HasPrefix(p.Name, c.Prefix) && !strings.EqualFold(f[1], "ended") {
+		if strings.HasPrefix(p.Name, c.Prefix) {
 			pilots = append(pilots, p)
 		}
 	}
@@ -73,5 +88,5 @@ func (c Commands) Lag() time.Duration { return c.Config.Lag.Std() }
 // Describe implements Backend.
 func (c Commands) Describe(name string) string {
 	return fmt.Sprintf("env %s %s <<'SCRIPT'\n%sSCRIPT\n", cmdline.Join(c.environment(Pilot{Name: name})),
-		cmdline.Join([]string{"/bin/sh", "-ec", c.Config.Start}), c.redacted().script(name, "", "exec"))
+		cmdline.Join(shell(c.Config.Start, c.Config.Options)), c.redacted().script(name, "", "exec"))
 }

@@ -35,6 +35,10 @@ type EC2Config struct {
 	Subnet         string   `yaml:"subnet"`
 	SecurityGroups []string `yaml:"security_groups"`
 	LaunchTemplate string   `yaml:"launch_template"` // by name, for all else
+
+	// With either of these, pilots are started as a fleet.
+	InstanceTypes []string `yaml:"instance_types"`
+	Subnets       []string `yaml:"subnets"`
 }
 
 // EC2 runs each pilot on a spot instance of its own, which ends with it.
@@ -83,48 +87,110 @@ func optional(s string) *string {
 // so an instance costs no more than was set aside for it even if the factory is gone.
 func (e *EC2) userData(name string) string {
 	preamble := "trap 'shutdown -h now' EXIT\nshutdown -h +" + minutes(e.job.Time)
-	if strings.HasSuffix(name, batchMark) { // cloud-init is what runs this script
+	if e.cfg.Fleet() { // cloud-init is what runs this script
+		preamble += "\nmember=$(cloud-init query instance_id)"
+	} else if strings.HasSuffix(name, batchMark) {
 		preamble += "\nmember=$(cloud-init query ds.meta_data.ami_launch_index)"
 	}
-	return e.job.script(name, preamble, "command")
+	return e.job.script(name, strings.TrimSpace(preamble+"\n"+e.job.ownGPUs()), "command")
+}
+
+func (e *EC2) encodedUserData(name string) *string {
+	return aws.String(base64.StdEncoding.EncodeToString([]byte(e.userData(name))))
+}
+
+func (e *EC2) price() *string { return aws.String(strconv.FormatFloat(e.maxPrice, 'f', -1, 64)) }
+
+func tagged(value string, keys ...string) []types.TagSpecification {
+	spec := types.TagSpecification{ResourceType: types.ResourceTypeInstance}
+	for _, key := range keys {
+		spec.Tags = append(spec.Tags, types.Tag{Key: &key, Value: &value})
+	}
+	return []types.TagSpecification{spec}
 }
 
 // Start implements Backend.
 func (e *EC2) Start(ctx context.Context, name string) error {
-	_, err := e.run(ctx, name, 1)
+	root, err := e.rootVolume(ctx)
+	if err == nil {
+		_, err = e.run(ctx, name, 1, root)
+	}
 	return err
 }
 
-// StartBatch implements Batcher. The instances share a tag, and differ in their launch index.
-func (e *EC2) StartBatch(ctx context.Context, batch string, n int) (int, error) {
-	return e.run(ctx, batch+batchMark, n)
+// StartBatch implements Batcher. The instances share a tag, and differ in their launch index, or in a fleet their id.
+func (e *EC2) StartBatch(ctx context.Context, batch string, n int) ([]string, error) {
+	root, err := e.rootVolume(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if e.cfg.Fleet() {
+		return e.startFleet(ctx, batch+batchMark, n, root)
+	}
+	started, err := e.run(ctx, batch+batchMark, n, root)
+	return Members(batch, started), err
+}
+
+type volume struct {
+	device    string
+	gibibytes int32
+}
+
+// rootVolume is the image's own, with room for the pilot's disk. It is nil if none is needed, or the launch template names the image.
+func (e *EC2) rootVolume(ctx context.Context) (*volume, error) {
+	if e.job.neededDisk() == 0 || e.cfg.Image == "" {
+		return nil, nil //nolint:nilnil // the volumes stay as they are
+	}
+	out, err := e.client.DescribeImages(ctx, &ec2.DescribeImagesInput{ImageIds: []string{e.cfg.Image}})
+	if err != nil {
+		return nil, fmt.Errorf("%w: find the image's root volume, for pilot.disk: %w", ErrRefused, markThrottle(err))
+	}
+	for _, image := range out.Images {
+		for _, mapping := range image.BlockDeviceMappings {
+			if device := aws.ToString(mapping.DeviceName); device == aws.ToString(image.RootDeviceName) && mapping.Ebs != nil {
+				// A quarter more is for idle software and the file system.
+				return &volume{device, aws.ToInt32(mapping.Ebs.VolumeSize) + int32(e.job.neededDisk()/4*5>>30) + 1}, nil
+			}
+		}
+	}
+	return nil, fmt.Errorf("%w: the image %s has no root volume on EBS to enlarge for pilot.disk; name its scratch folder in pilot.scratch", ErrRefused, e.cfg.Image)
 }
 
 // run starts up to n instances. The name is the request's idempotency token, so the SDK's retries start no more.
-func (e *EC2) run(ctx context.Context, name string, n int) (int, error) {
+func (e *EC2) run(ctx context.Context, name string, n int, root *volume) (int, error) {
 	in := &ec2.RunInstancesInput{
 		ClientToken: &name, MinCount: aws.Int32(1), MaxCount: aws.Int32(int32(n)),
 		ImageId: optional(e.cfg.Image), InstanceType: types.InstanceType(e.cfg.InstanceType),
 		SubnetId: optional(e.cfg.Subnet), SecurityGroupIds: e.cfg.SecurityGroups,
-		UserData:                          aws.String(base64.StdEncoding.EncodeToString([]byte(e.userData(name)))),
+		UserData: e.encodedUserData(name), TagSpecifications: tagged(name, pilotTag),
 		InstanceInitiatedShutdownBehavior: types.ShutdownBehaviorTerminate,
 		InstanceMarketOptions: &types.InstanceMarketOptionsRequest{MarketType: types.MarketTypeSpot, SpotOptions: &types.SpotMarketOptions{
-			SpotInstanceType: types.SpotInstanceTypeOneTime, MaxPrice: aws.String(strconv.FormatFloat(e.maxPrice, 'f', -1, 64))}},
-		TagSpecifications: []types.TagSpecification{{ResourceType: types.ResourceTypeInstance, Tags: []types.Tag{{Key: aws.String(pilotTag), Value: &name}}}},
+			SpotInstanceType: types.SpotInstanceTypeOneTime, MaxPrice: e.price()}},
 	}
 	if e.cfg.LaunchTemplate != "" {
 		in.LaunchTemplate = &types.LaunchTemplateSpecification{LaunchTemplateName: &e.cfg.LaunchTemplate}
 	}
-	tries := &watchedRetryer{Retryer: e.client.Options().Retryer}
-	out, err := e.client.RunInstances(ctx, in, func(o *ec2.Options) { o.Retryer = tries })
-	if err != nil && tries.inDoubt {
+	if root != nil {
+		in.BlockDeviceMappings = []types.BlockDeviceMapping{{DeviceName: &root.device, Ebs: &types.EbsBlockDevice{VolumeSize: &root.gibibytes, DeleteOnTermination: aws.Bool(true)}}}
+	}
+	out, err := launch(ctx, e.client, e.client.RunInstances, in)
+	if err != nil {
 		return 0, err
-	} else if isRefusal(err) && !isThrottle(err) {
-		return 0, fmt.Errorf("%w: %w", ErrRefused, err)
-	} else if err != nil {
-		return 0, markThrottle(err)
 	}
 	return max(len(out.Instances), 1), nil
+}
+
+// launch makes a call that starts instances. Its error is a refusal or a throttle only if none can have started.
+func launch[In, Out any](ctx context.Context, client *ec2.Client, call func(context.Context, In, ...func(*ec2.Options)) (Out, error), in In) (Out, error) {
+	tries := &watchedRetryer{Retryer: client.Options().Retryer}
+	out, err := call(ctx, in, func(o *ec2.Options) { o.Retryer = tries })
+	switch {
+	case err == nil || tries.inDoubt:
+		return out, err
+	case isRefusal(err) && !isThrottle(err):
+		return out, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return out, markThrottle(err)
 }
 
 // A watchedRetryer notes whether any try of a call failed in a way that may have taken effect. The call's error is only the last try's.
@@ -187,19 +253,26 @@ func (e *EC2) List(ctx context.Context) (pilots []Pilot, err error) {
 
 func (e *EC2) pilot(instance types.Instance) (p Pilot, ended bool) {
 	p = Pilot{ID: aws.ToString(instance.InstanceId), State: Pending}
+	member := fmt.Sprint(aws.ToInt32(instance.AmiLaunchIndex))
 	for _, tag := range instance.Tags {
-		if aws.ToString(tag.Key) == pilotTag {
+		switch aws.ToString(tag.Key) {
+		case pilotTag:
 			p.Name = aws.ToString(tag.Value)
+		case fleetTag:
+			member = p.ID
 		}
 	}
-	if batch, ok := strings.CutSuffix(p.Name, batchMark); ok {
-		p.Name = Member(batch, int(aws.ToInt32(instance.AmiLaunchIndex)))
+	if strings.HasSuffix(p.Name, batchMark) {
+		p.Name += member
 	}
 	if instance.State == nil {
 		return p, false
 	}
 	if instance.State.Name == types.InstanceStateNameRunning {
 		p.State = Running
+	}
+	if instance.State.Name == types.InstanceStateNameStopped {
+		p.Stuck = "its instance has stopped; have the launch template terminate instances at shutdown"
 	}
 	return p, instance.State.Name == types.InstanceStateNameTerminated
 }
@@ -215,6 +288,9 @@ func (*EC2) Lag() time.Duration { return 5 * time.Minute }
 
 // Describe implements Backend.
 func (e *EC2) Describe(name string) string {
-	return fmt.Sprintf("RunInstances in %s: one spot %s at up to %g an hour, image %q, template %q, tag %s=%s, with the user data\n%s",
-		e.cfg.Region, e.cfg.InstanceType, e.maxPrice, e.cfg.Image, e.cfg.LaunchTemplate, pilotTag, name, e.userData(name))
+	if e.cfg.Fleet() {
+		name += batchMark
+	}
+	return fmt.Sprintf("In %s, one spot %s at up to %g an hour, image %q, template %q, tag %s=%s, with the user data\n%s",
+		e.cfg.Region, strings.Join(orOne(e.cfg.InstanceTypes, e.cfg.InstanceType), " or "), e.maxPrice, e.cfg.Image, e.cfg.LaunchTemplate, pilotTag, name, e.userData(name))
 }

@@ -1,8 +1,9 @@
 package backend
 
 import (
+	"errors"
 	"fmt"
-	"math"
+	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -25,13 +26,33 @@ type Job struct {
 	// The site's token is read from TokenFile on the worker, or else carried in the script.
 	Token, TokenFile string
 
-	Cores        int
+	Cores, GPUs  int
 	Memory, Disk int64         // 0 leaves it to the machine
 	Time         time.Duration // 0 is no limit
+	Notice       time.Duration
+	// OwnScratch means that Args name the jobs' folder, so the back end is not to provide Disk.
+	OwnScratch bool
 }
 
 // Log is the file for a pilot's output.
-func (j Job) Log(name string) string { return filepath.Join(j.Logs, name+".log") }
+func (j Job) Log(name string) string { return j.file(name, ".log") }
+
+func (j Job) file(name, suffix string) string { return filepath.Join(j.Logs, name+suffix) }
+
+// sweepFiles removes the files of a kind whose pilot, or batch, is not listed.
+func (j Job) sweepFiles(suffix string, listed []Pilot) error {
+	live := map[string]bool{}
+	for _, p := range listed {
+		live[Batch(p.Name)] = true
+	}
+	entries, err := os.ReadDir(j.Logs)
+	for _, e := range entries {
+		if name, ok := strings.CutSuffix(e.Name(), suffix); ok && strings.HasPrefix(name, j.Prefix) && !live[name] {
+			err = errors.Join(err, os.Remove(j.file(name, suffix)))
+		}
+	}
+	return err
+}
 
 // timedSetup takes the time of a setup off the pilot's, since the machine's has begun. A setup may set the clock.
 const timedSetup = `IFS=. read -r tess_began tess_rest </proc/uptime
@@ -58,9 +79,12 @@ func (j Job) script(name, preamble, launcher string) string {
 	if j.Disk > 0 {
 		words = append(words, "--disk", strconv.FormatInt(j.Disk, 10)+"B")
 	}
+	if j.GPUs > 0 {
+		words = append(words, "--gpus", strconv.Itoa(j.GPUs))
+	}
 	setup := strings.TrimSpace(j.Setup)
 	if j.Time > 0 && setup != "" {
-		setup = fmt.Sprintf(timedSetup, setup, int64(math.Ceil(j.Time.Seconds())))
+		setup = fmt.Sprintf(timedSetup, setup, seconds(j.Time))
 		start += ` --lifetime "${tess_left}s"`
 	} else if j.Time > 0 {
 		words = append(words, "--lifetime", j.Time.String())
@@ -77,6 +101,29 @@ func (j Job) script(name, preamble, launcher string) string {
 	return fmt.Sprintf("%s\n%s %s %s%s\n", strings.Join(lines, "\n"), launcher, start, cmdline.Join(append(words, j.Args...)), input)
 }
 
+// ownGPUs is a preamble for a machine or container that has only the pilot's devices, and does not name them.
+func (j Job) ownGPUs() string {
+	if j.GPUs == 0 {
+		return ""
+	}
+	numbers := make([]string, j.GPUs)
+	for i := range numbers {
+		numbers[i] = strconv.Itoa(i)
+	}
+	return `export CUDA_VISIBLE_DEVICES="${CUDA_VISIBLE_DEVICES-` + strings.Join(numbers, ",") + `}"`
+}
+
+// piped is a script as a shell may read it from its standard input. It runs nothing before it has the whole.
+func piped(script string) string { return "{\n" + script + "} </dev/null\n" }
+
+// neededDisk is what the back end must provide.
+func (j Job) neededDisk() int64 {
+	if j.OwnScratch {
+		return 0
+	}
+	return j.Disk
+}
+
 // redacted is the job as it may be shown.
 func (j Job) redacted() Job {
 	j.Token = "(the site's token)"
@@ -84,3 +131,7 @@ func (j Job) redacted() Job {
 }
 
 func minutes(d time.Duration) string { return fmt.Sprint(int64((d + time.Minute - 1) / time.Minute)) }
+
+func seconds(d time.Duration) int64 { return int64((d + time.Second - 1) / time.Second) }
+
+func mebibytes(bytes int64) int64 { return (bytes + 1<<20 - 1) >> 20 }

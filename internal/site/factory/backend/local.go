@@ -52,11 +52,11 @@ func (l Local) Start(_ context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	// The shell runs nothing before it has the whole group, so no pilot lacks its file.
+	// The shell runs nothing before it has the whole script, so no pilot lacks its file.
 	if err := errors.Join(os.WriteFile(l.startFile(name), []byte(start), 0o600), os.WriteFile(l.pidFile(name), []byte(pid), 0o600)); err != nil {
 		return err
 	}
-	_, err = feed.WriteString("{\n" + l.script(name, "", "exec") + "} </dev/null\n")
+	_, err = feed.WriteString(piped(l.script(name, "", "exec")))
 	return err
 }
 
