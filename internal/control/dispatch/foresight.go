@@ -172,6 +172,7 @@ func (s *slice) read(db pebble.Reader, e event) error {
 			return err
 		}
 		s.files = append(s.files, inputs(plan.GetFiles(), plan.GetSizes())...)
+		s.files = append(s.files, inputs(plan.GetFriends(), plan.GetFriendSizes())...)
 	}
 	s.more = s.next < uint64(v.Info.GetSpan())
 	return nil

@@ -53,6 +53,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		first, end := j.Steps.Reading(p.From + i)
 		u.Inputs[i].First, u.Inputs[i].End = uint32(first), uint32(end)
 	}
+	u.Inputs = withSeconds(u.Inputs, p)
 	if u.Sparse = len(j.Plan.GetReused()) > 0; u.Sparse {
 		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return j.Spares(int(in.First), int(in.End)) })
 	}
@@ -71,6 +72,29 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Resume = nearParts(j)
 	}
 	return u
+}
+
+// withSeconds puts each input's friends after it, and last what every step reads.
+func withSeconds(own []schedule.Input, p *queue.Piece) []schedule.Input {
+	all := own
+	if friends := inputs(p.Job.Friends(p.From, p.To)); len(friends) > 0 {
+		all = nil
+		for i, friend := range friends {
+			in := own[i*len(own)/len(friends)]
+			if i%(len(friends)/len(own)) == 0 {
+				all = append(all, in)
+			}
+			friend.First, friend.End = in.First, in.End
+			all = append(all, friend)
+		}
+	}
+	for i := 0; i < len(p.Job.With) && !p.Merges(); i++ {
+		for _, in := range inputs(p.Job.With[i].GetFiles(), p.Job.With[i].GetSizes()) {
+			in.End = uint32(p.Job.Steps.Count())
+			all = append(all, in)
+		}
+	}
+	return all
 }
 
 // timeToSave is how long a job that saves must run before it can. With only steps that is one of them, since
