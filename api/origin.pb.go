@@ -739,9 +739,10 @@ func (x *RucioResponse) GetFiles() []*RucioFile {
 
 type RucioFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // as SCOPE:NAME
-	File          *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"` // its size and adler32, and its path if the origin has a replica
-	Lack          string                 `protobuf:"bytes,3,opt,name=lack,proto3" json:"lack,omitempty"` // otherwise, why it has none
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`  // as SCOPE:NAME
+	File          *File                  `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`  // its size and adler32, and its path if the origin has a replica
+	Lack          string                 `protobuf:"bytes,3,opt,name=lack,proto3" json:"lack,omitempty"`  // otherwise, why it has none
+	Tape          bool                   `protobuf:"varint,4,opt,name=tape,proto3" json:"tape,omitempty"` // its storage element is one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +796,13 @@ func (x *RucioFile) GetLack() string {
 		return x.Lack
 	}
 	return ""
+}
+
+func (x *RucioFile) GetTape() bool {
+	if x != nil {
+		return x.Tape
+	}
+	return false
 }
 
 type CompareRequest struct {
@@ -1074,11 +1082,12 @@ const file_api_origin_proto_rawDesc = "" +
 	"\fRucioRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"9\n" +
 	"\rRucioResponse\x12(\n" +
-	"\x05files\x18\x01 \x03(\v2\x12.tess.v1.RucioFileR\x05files\"V\n" +
+	"\x05files\x18\x01 \x03(\v2\x12.tess.v1.RucioFileR\x05files\"j\n" +
 	"\tRucioFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04file\x18\x02 \x01(\v2\r.tess.v1.FileR\x04file\x12\x12\n" +
-	"\x04lack\x18\x03 \x01(\tR\x04lack\":\n" +
+	"\x04lack\x18\x03 \x01(\tR\x04lack\x12\x12\n" +
+	"\x04tape\x18\x04 \x01(\bR\x04tape\":\n" +
 	"\x0eCompareRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\tR\x05round\"\xbf\x01\n" +

@@ -30,6 +30,8 @@ func newDatasetAddCommand() *cobra.Command {
 and may be patterns such as 'run2026/*/muon*.root', in quotes, where ** is any depth. Each must match something.
 Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the newest.
 
+rucio:SCOPE:NAME, in place of paths, takes every file of a dataset or container in Rucio, if the origins know Rucio.
+
 --from reads a list with one path to a line, or with the tab-separated columns PATH SIZE [ADLER32], or a Rucio
 replica dump. A list with sizes is taken on trust until each file is first needed.`,
 		Args: wantArgs(1, -1),

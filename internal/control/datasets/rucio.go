@@ -51,10 +51,17 @@ func (ls *lister) listRucio(ctx context.Context, typed []string) ([]*api.File, e
 }
 
 // joinReplicas gives each file the path that it has at the first origin with a replica.
+// One on tape is left out if there is one on disk, so that caches turn to it last.
 func joinReplicas(origins []*api.Node, answers [][]*api.RucioFile) (files []*api.File, _ error) {
-	placed := map[string]*api.File{}
+	placed, onDisk := map[string]*api.File{}, map[string]bool{}
+	for _, told := range slices.Concat(answers...) {
+		onDisk[told.GetName()] = onDisk[told.GetName()] || told.GetFile().GetPath() != "" && !told.GetTape()
+	}
 	for i, answer := range answers {
 		for _, told := range answer {
+			if told.GetTape() && onDisk[told.GetName()] {
+				continue
+			}
 			f, replica := placed[told.GetName()], told.GetFile()
 			if f == nil && replica.GetPath() != "" {
 				f, files = replica, append(files, replica)

@@ -81,12 +81,19 @@ func TestJobsOverFilesOnTapeShareTheirRecalls(t *testing.T) {
 		g.Write(dir, "pnfs/TAPE/rucio/"+files[i].Name, []byte(files[i].Content))
 		want.WriteString(files[i].Content)
 	}
+	files[0].RSEs = []string{"TAPE", "DISK"}
 	tape, provider := &remotetest.Tape{Disk: http.FileServer(http.Dir(dir)), Mount: 3 * time.Second}, &remotetest.Provider{Life: 4 * time.Second}
 	catalogue, cert := g.serveTLS(&remotetest.Rucio{Collections: map[string][]remotetest.RucioFile{"raw": files}})
 	site, _ := g.serveTLS(provider.Guard(tape))
 	g.addOrigin("tape", site.URL+"/pnfs/TAPE/rucio", "--archive-ca", remotetest.Authority(t, site), "--archive-cert", cert,
 		"--archive-oauth", provider.Client(t, site.URL+"/token"), "--rucio", g.rucioFile(catalogue, "TAPE", ""), "--spool-size", "10MB")
+	disk := t.TempDir()
+	g.Write(disk, files[0].Name, []byte(files[0].Content))
+	g.addOrigin("with-disks", disk, "--rucio", g.rucioFile(catalogue, "DISK", "prefix: /pnfs/DISK/rucio\ncert: "+cert))
 	g.add("rucio:data:raw")
+	if origins := g.entries("d")[0].GetOrigins(); !slices.Equal(origins, []string{"with-disks"}) {
+		t.Errorf("a file that is on disk too is first asked of %v", origins)
+	}
 	task := g.Run("submit", "--dataset", "d", "--files-per-job", "3", "--wait", "--", "cat", "{inputs}")
 	var got strings.Builder
 	for job := range 10 {

@@ -21,7 +21,7 @@ const mostFiles = 2_000_000
 type record struct {
 	Scope, Name, Adler32 string
 	Bytes                *int64
-	PFNs                 map[string]struct{} // the URLs of its replicas
+	PFNs                 map[string]struct{ Type string } // its replicas, by URL
 }
 
 // Files lists the files of some datasets, containers or files, each named as SCOPE:NAME. A file that several have is listed for each.
@@ -122,7 +122,7 @@ func (s session) place(f *api.RucioFile, r record) error {
 		rest, _, _ = strings.Cut(rest, "?")
 		full := path.Clean("/" + rest)
 		if below, ok := strings.CutPrefix(full, s.Prefix); ok {
-			f.File.Path, f.Lack = below, ""
+			f.File.Path, f.Lack, f.Tape = below, "", r.PFNs[pfn].Type == "TAPE"
 			return nil
 		}
 		f.Lack = fmt.Sprintf("its replica %q is not under the prefix %q", full, s.Prefix)

@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 )
 
-// A RucioFile has a replica under /pnfs/RSE/rucio/ at each of its storage elements.
+// A RucioFile has a replica under /pnfs/RSE/rucio/ at each of its storage elements. Only the one named TAPE is no disk.
 type RucioFile struct {
 	Name, Content string
 	RSEs          []string
@@ -60,12 +60,13 @@ func (m *Rucio) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case call == m.Short.Load():
 		files = files[:len(files)-1]
 	}
+	kind := map[bool]string{false: "DISK", true: "TAPE"}[asked.RSE == "TAPE"]
 	for _, f := range files {
 		line := object{"scope": "data", "name": f.Name, "bytes": len(f.Content), "md5": nil, "adler32": fmt.Sprintf("%08x", adler32.Checksum([]byte(f.Content)))}
 		if pfns := (object{}); call == "/list" {
 			if line["pfns"] = pfns; slices.Contains(f.RSEs, asked.RSE) && slices.Contains(asked.Schemes, "root") {
-				pfns["davs://door.example.org:443/other/"+f.Name] = object{"rse": asked.RSE, "type": "DISK"}
-				pfns["root://door.example.org:1094//pnfs/"+asked.RSE+"/rucio/"+f.Name] = object{"rse": asked.RSE, "type": "DISK"}
+				pfns["davs://door.example.org:443/other/"+f.Name] = object{"rse": asked.RSE, "type": kind}
+				pfns["root://door.example.org:1094//pnfs/"+asked.RSE+"/rucio/"+f.Name] = object{"rse": asked.RSE, "type": kind}
 			}
 		}
 		_ = out.Encode(line)
