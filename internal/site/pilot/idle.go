@@ -37,7 +37,7 @@ func (l *loop) reviewStay() error {
 		worth = max(worth, api.CutLeases*lease)
 	}
 	tried := l.failures > 2 // a pilot that was frozen has heard nothing either
-	if l.cfg.IdleExit > 0 && tried && min(silent, now.Sub(l.computed)) > worth {
+	if l.cfg.IdleExit > 0 && tried && (min(silent, now.Sub(l.computed)) > worth || silent > max(l.cfg.IdleExit, 2*api.CutLeases*lease)) {
 		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
 	}
 	return nil

@@ -91,7 +91,7 @@ func TestIdlePilotSaysGoodbye(t *testing.T) {
 }
 
 func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
-	s := newScript(t, 0.2, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+	s := newScript(t, 0.05, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	mark := fmt.Sprint("802.", os.Getpid())
 	// Looking through a busy machine's processes can outlast the idle time, so the binding goes first.
 	for started := false; !started; started = sleeping(mark) {
@@ -121,8 +121,8 @@ func TestOrphanWithNothingLeavesByItsIdleLimit(t *testing.T) {
 	must(t, s.silence())
 }
 
-func TestOrphanHoldsAResultForSixtyLeases(t *testing.T) {
-	s := newScript(t, 0.4, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+func TestOrphanHoldsAResultFor240Leases(t *testing.T) {
+	s := newScript(t, 0.1, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	c := s.next()
 	began := time.Now()
 	c.bind(s.binding(0, "ada", "echo result"))
