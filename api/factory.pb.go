@@ -204,13 +204,14 @@ type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pilots beyond those connected that would find work now: queued jobs that fit one and are ready in the
 	// region, less what idle pilots will take, shared among the factories that could run them. At most lendable.
-	Wanted        uint32   `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`                      // the factory's pilots that hold a lease
-	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                                // those that joined and no longer hold one; each is named at least once
-	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                          // the most memory and disk, and all the tags, of those heard lately; unset if there are none
-	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                   // the leader is new, and pilots that it has not heard may still hold a lease
-	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"`      // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
-	MayStart      *uint32  `protobuf:"varint,7,opt,name=may_start,json=mayStart,proto3,oneof" json:"may_start,omitempty"` // set if its site shares a budget: the most that it may ask for before its next offer
+	Wanted        uint32           `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
+	Connected     []string         `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`                                                                                              // the factory's pilots that hold a lease
+	Left          []string         `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                                                                                                        // those that joined and no longer hold one; each is named at least once
+	Largest       *Machine         `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                                                                                                  // the most memory and disk, and all the tags, of those heard lately; unset if there are none
+	Incomplete    bool             `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`                                                                                           // the leader is new, and pilots that it has not heard may still hold a lease
+	LongestS      float64          `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"`                                                                              // the longest job that any of its pilots would have taken when it joined; 0 if none has an end
+	MayStart      *uint32          `protobuf:"varint,7,opt,name=may_start,json=mayStart,proto3,oneof" json:"may_start,omitempty"`                                                                         // set if its site shares a budget: the most that it may ask for before its next offer
+	SentBytes     map[string]int64 `protobuf:"bytes,49,rep,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by the machines of those pilots that say, since each started
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,6 +295,13 @@ func (x *OfferResponse) GetMayStart() uint32 {
 	return 0
 }
 
+func (x *OfferResponse) GetSentBytes() map[string]int64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return nil
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
@@ -314,7 +322,7 @@ const file_api_factory_proto_rawDesc = "" +
 	"\x06coming\x18\x03 \x01(\rR\x06coming\x12\x1c\n" +
 	"\tstartable\x18\x04 \x01(\rR\tstartable\x12\x1d\n" +
 	"\n" +
-	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\xf2\x01\n" +
+	"pilot_hour\x18\x05 \x01(\x01R\tpilotHour\"\xf6\x02\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
@@ -324,7 +332,12 @@ const file_api_factory_proto_rawDesc = "" +
 	"incomplete\x18\x05 \x01(\bR\n" +
 	"incomplete\x12\x1b\n" +
 	"\tlongest_s\x18\x06 \x01(\x01R\blongestS\x12 \n" +
-	"\tmay_start\x18\a \x01(\rH\x00R\bmayStart\x88\x01\x01B\f\n" +
+	"\tmay_start\x18\a \x01(\rH\x00R\bmayStart\x88\x01\x01\x12D\n" +
+	"\n" +
+	"sent_bytes\x181 \x03(\v2%.tess.v1.OfferResponse.SentBytesEntryR\tsentBytes\x1a<\n" +
+	"\x0eSentBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_may_start2@\n" +
 	"\x06Demand\x126\n" +
@@ -342,24 +355,26 @@ func file_api_factory_proto_rawDescGZIP() []byte {
 	return file_api_factory_proto_rawDescData
 }
 
-var file_api_factory_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_api_factory_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_factory_proto_goTypes = []any{
 	(*OfferRequest)(nil),  // 0: tess.v1.OfferRequest
 	(*Holding)(nil),       // 1: tess.v1.Holding
 	(*OfferResponse)(nil), // 2: tess.v1.OfferResponse
-	(*Machine)(nil),       // 3: tess.v1.Machine
+	nil,                   // 3: tess.v1.OfferResponse.SentBytesEntry
+	(*Machine)(nil),       // 4: tess.v1.Machine
 }
 var file_api_factory_proto_depIdxs = []int32{
-	3, // 0: tess.v1.OfferRequest.machine:type_name -> tess.v1.Machine
+	4, // 0: tess.v1.OfferRequest.machine:type_name -> tess.v1.Machine
 	1, // 1: tess.v1.OfferRequest.holding:type_name -> tess.v1.Holding
-	3, // 2: tess.v1.OfferResponse.largest:type_name -> tess.v1.Machine
-	0, // 3: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
-	2, // 4: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 2: tess.v1.OfferResponse.largest:type_name -> tess.v1.Machine
+	3, // 3: tess.v1.OfferResponse.sent_bytes:type_name -> tess.v1.OfferResponse.SentBytesEntry
+	0, // 4: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
+	2, // 5: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_api_factory_proto_init() }
@@ -375,7 +390,7 @@ func file_api_factory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_factory_proto_rawDesc), len(file_api_factory_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

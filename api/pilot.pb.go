@@ -473,6 +473,7 @@ type SyncRequest struct {
 	User           string                 `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`                 // whom a one_user pilot serves
 	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
 	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
+	SentBytes      int64                  `protobuf:"varint,49,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`          // by a cloud's machine since its pilot started, for its factory's budget
 	Trouble        Trouble                `protobuf:"varint,40,opt,name=trouble,proto3,enum=tess.v1.Trouble" json:"trouble,omitempty"`          // while it lasts, the pilot should get no work
 	FindsSlow      []string               `protobuf:"bytes,41,rep,name=finds_slow,json=findsSlow,proto3" json:"finds_slow,omitempty"`           // as in NodeStatus
 	Lessons        []*Lesson              `protobuf:"bytes,80,rep,name=lessons,proto3" json:"lessons,omitempty"`                                // repeated for as long as their attempts are listed
@@ -591,6 +592,13 @@ func (x *SyncRequest) GetPeeked() []*Peeked {
 func (x *SyncRequest) GetBacklogBytes() int64 {
 	if x != nil {
 		return x.BacklogBytes
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetSentBytes() int64 {
+	if x != nil {
+		return x.SentBytes
 	}
 	return 0
 }
@@ -3339,7 +3347,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\xc8\x04\n" +
+	"unisolated\"\xe7\x04\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -3353,7 +3361,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
-	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
+	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x181 \x01(\x03R\tsentBytes\x12*\n" +
 	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atrouble\x12\x1d\n" +
 	"\n" +
 	"finds_slow\x18) \x03(\tR\tfindsSlow\x12)\n" +

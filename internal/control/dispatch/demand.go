@@ -33,12 +33,12 @@ type factory struct {
 	until    float64
 	problem  string
 	machine  schedule.Machine
-	steady   bool            // it offers machines that are never reclaimed
-	patience float64         // how long its pilots may have cores to spare
-	left     []string        // its pilots that have been forgotten since
-	known    map[string]bool // its pilots that were heard then
-	recent   []berth         // of the last of them that were new, oldest first
-	quiet    int             // offers since the last
+	steady   bool             // it offers machines that are never reclaimed
+	patience float64          // how long its pilots may have cores to spare
+	left     map[string]int64 // its pilots that have been forgotten since, and what each had sent
+	known    map[string]bool  // its pilots that were heard then
+	recent   []berth          // of the last of them that were new, oldest first
+	quiet    int              // offers since the last
 	stake
 }
 
@@ -60,7 +60,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		at := r.sites.get(site.GetName())
 		key := at.loan(req.GetFactory())
 		resp := r.sites.pilotStates(at, req.GetFactory())
-		f := &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
+		f := &factory{left: map[string]int64{}, until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		f.noteHosts(at, req.GetFactory())
 		at.factories[req.GetFactory()] = f
 		const unknown = math.MaxInt64 / 2
@@ -174,8 +174,9 @@ func (ss *sites) whyNotLent(user string, needs schedule.Needs) []string {
 // pilotStates says what has become of a factory's pilots.
 func (ss *sites) pilotStates(s *site, factory string) *api.OfferResponse {
 	resp := &api.OfferResponse{Incomplete: ss.now < ss.graceUntil}
+	resp.SentBytes = map[string]int64{}
 	if f := s.factories[factory]; f != nil {
-		resp.Left = f.left
+		resp.Left, resp.SentBytes = slices.Sorted(maps.Keys(f.left)), maps.Clone(f.left)
 	}
 	for _, p := range s.pilots {
 		if !madeBy(factory, p.name) {
@@ -186,10 +187,12 @@ func (ss *sites) pilotStates(s *site, factory string) *api.OfferResponse {
 		} else {
 			resp.Connected = append(resp.Connected, p.name)
 		}
+		resp.SentBytes[p.name] = p.request.GetSentBytes()
 		resp.LongestS = max(resp.GetLongestS(), p.firstLeft)
 		resp.Largest = resp.GetLargest().Widened(p.request.GetMachine())
 	}
 	slices.Sort(resp.Connected)
+	maps.DeleteFunc(resp.SentBytes, func(_ string, bytes int64) bool { return bytes <= 0 })
 	return resp
 }
 
@@ -198,7 +201,7 @@ func (s *site) forget(p *pilot) {
 	delete(s.pilots, p.name)
 	for name, f := range s.factories {
 		if madeBy(name, p.name) {
-			f.left = append(f.left, p.name)
+			f.left[p.name] = p.request.GetSentBytes()
 		}
 	}
 }

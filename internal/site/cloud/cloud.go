@@ -28,6 +28,7 @@ type Watcher struct {
 	client *http.Client
 	vendor vendor
 	pause  time.Duration
+	meter  meter
 }
 
 type vendor interface {
@@ -38,7 +39,7 @@ type vendor interface {
 // New returns a watcher for "aws", "gcp" or "azure". An empty address is the vendor's usual one.
 func New(name, address string) (*Watcher, error) {
 	// The service is reached directly, whatever proxy the rest of the pilot uses.
-	w := &Watcher{base: "http://169.254.169.254", client: &http.Client{Transport: &http.Transport{}}, pause: pollEvery}
+	w := &Watcher{base: "http://169.254.169.254", client: &http.Client{Transport: &http.Transport{}}, pause: pollEvery, meter: newMeter()}
 	switch name {
 	case "aws":
 		w.vendor = &aws{}

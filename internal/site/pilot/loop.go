@@ -128,7 +128,7 @@ func (l *loop) ask(ctx context.Context) {
 	l.seq, l.nextNews = l.seq+1, time.Now().Add(min(time.Duration(len(l.slots))*newsGapPerAttempt, longestNewsGap))
 	lease := l.uplink.lease()
 	req := &api.SyncRequest{
-		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(),
+		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(), SentBytes: l.cfg.Cloud.Sent(),
 		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
 	}
 	if l.machine.GetOneUser() {
