@@ -14,8 +14,12 @@ import (
 	"example.org/tess/internal/results"
 )
 
-// markStep prints and writes what its input has, and a mark that no other run has.
-const markStep = `echo "$(cat "$0") $(cat /proc/sys/kernel/random/uuid)" | tee out`
+const (
+	newMark = "$(cat /proc/sys/kernel/random/uuid)"
+	// markStep prints and writes what its input has, and a mark that no other run has.
+	markStep  = `echo "$(cat "$0") ` + newMark + `" | tee out`
+	joinParts = `sh -c 'cat "$@" >"$0"' {output} {parts}`
+)
 
 // marked is what a task of markStep has made.
 type marked struct {
@@ -86,7 +90,7 @@ func addNamed(g *gridtest.Grid, dataset string, names ...string) {
 func submitMarked(g *gridtest.Grid, options string, more ...string) string {
 	args := slices.Concat([]string{"submit", "--output", "out"}, strings.Fields(options))
 	if !strings.Contains(options, "--keep-steps") {
-		args = append(args, "--merge", `sh -c 'cat "$@" >"$0"' {output} {parts}`)
+		args = append(args, "--merge", joinParts)
 	}
 	return g.Run(slices.Concat(args, []string{"--", "sh", "-c", markStep, "{input}"}, more)...)
 }
