@@ -64,7 +64,9 @@ def measure(name: str, work: Callable[..., tuple[list[int], object]], seconds: f
     used = [attempt.get("usage", {}) for one in shown for job in one["jobs"] for attempt in job["attempts"]]
     cpu, slot, read = (sum(float(u.get(key, 0)) for u in used) for key in ("cpu_s", "wall_s", "read_bytes"))
     stored = sum(float(one["status"]["stored_bytes"]) for one in shown)
-    print(f"{work.__name__:8}{name:16}{cpu:8.1f}{slot:8.1f}{wall:8.1f}{read / 1e6:9.1f}{stored / 1e6:11.2f}", flush=True)
+    print(
+        f"{work.__name__:8}{name:16}{cpu:8.1f}{slot:8.1f}{wall:8.1f}{read / 1e6:9.1f}{stored / 1e6:11.2f}", flush=True
+    )
     return result
 
 

@@ -126,6 +126,15 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 		if got := second.reusedInputs(); len(got) != 7 || slices.Contains(got, "grown/b") || len(first.reusedInputs()) > 0 {
 			t.Errorf("the manifest says that it reused %v", got)
 		}
+		var read int64
+		for job, err := range g.Admin.Jobs(t.Context(), second.manifest.Task, "") {
+			for _, a := range must(job, err).GetAttempts() {
+				read += a.GetUsage().GetReadBytes()
+			}
+		}
+		if read != 1 {
+			t.Errorf("it read %d bytes, where the new file has one", read)
+		}
 		g.Run("rm", first.task)
 		for _, options := range []string{"", "--keep-steps --files-per-job 5", "--files-per-job 2 --memory 300MB --time 1h --name other"} {
 			if again := run("--reuse " + options); !slices.Equal(again.marks, second.marks) {

@@ -97,7 +97,8 @@ func TestKeptStepsAreChargedButNeitherDeliveredNorTooLarge(t *testing.T) {
 	shape, disk := gridtest.Small(), t.TempDir()
 	shape.Destinations = []string{"disk=" + disk}
 	g := gridtest.Start(t, shape)
-	g.Write(g.Work, "grid.yaml", regexp.MustCompile(`max_output:.*`).ReplaceAll([]byte(g.Run("admin", "layout")), []byte("max_output: 1MB")))
+	layout := strings.Replace(g.Run("admin", "layout"), "- name: disk\n", "- name: disk\n    durable: true\n", 1)
+	g.Write(g.Work, "grid.yaml", regexp.MustCompile(`max_output:.*`).ReplaceAll([]byte(layout), []byte("max_output: 1MB")))
 	g.Run("admin", "apply", "grid.yaml")
 	// stored runs four steps and keeps the first's output.
 	stored := func(size int, more ...string) int64 {

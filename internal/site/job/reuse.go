@@ -58,7 +58,7 @@ func (r *reusing) load(ctx context.Context) error {
 	})
 }
 
-// take finishes the run that begins at a step, if it has been loaded. Nothing is saved for it, since it can be loaded again.
+// take finishes the run that begins at a step, if it has been loaded.
 func (r *reusing) take(step int) bool {
 	run := r.runs.From(step)
 	if run == nil || run.First != step || r.a.span.Claim(run.End) < run.End {
@@ -68,8 +68,13 @@ func (r *reusing) take(step int) bool {
 		return false
 	}
 	r.print(run.Printed[:], run.Resumed)
-	if r.a.finish(run.Finished); r.a.progress.Next() == run.End {
-		r.a.pacer.Count(run.Entries)
+	if r.a.finish(run.Finished); r.a.progress.Next() < run.End { // it has been given back
+		return true
+	}
+	r.a.pacer.Count(run.Entries)
+	// It could be loaded again, so it is saved only before a step that runs, for a racer and for partial results.
+	if end, _ := r.a.span.Limit(); run.End < r.upTo(run.End-1, end) {
+		r.a.save()
 	}
 	return true
 }

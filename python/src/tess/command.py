@@ -4,6 +4,7 @@ import re
 import select
 import shutil
 import subprocess
+import sys
 import sysconfig
 import warnings
 from collections.abc import Callable
@@ -58,6 +59,9 @@ def run(*arguments: str, warn: str | None = None, follow: Callable[[str], None] 
     except FileNotFoundError:
         raise Error("the tess command is not on PATH") from None
     notes = re.sub(r"^note: its outputs go to .*\n", "", done.stderr, flags=re.MULTILINE).strip()  # which is no caveat
+    if reused := re.search(r"^Reuse: .*\n?", notes, flags=re.MULTILINE):
+        print(reused[0].strip(), file=sys.stderr)
+        notes = notes.replace(reused[0], "", 1)
     if done.returncode != 0:
         kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
         complaint = re.split("^tess: ", notes, maxsplit=1, flags=re.MULTILINE)[-1]  # progress may come before it
