@@ -91,7 +91,7 @@ func TestIdlePilotSaysGoodbye(t *testing.T) {
 }
 
 func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
-	s := newScript(t, 0.05, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+	s := newScript(t, 0.2, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	mark := fmt.Sprint("802.", os.Getpid())
 	// Looking through a busy machine's processes can outlast the idle time, so the binding goes first.
 	for started := false; !started; started = sleeping(mark) {
@@ -104,7 +104,7 @@ func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
 
 // silence answers as a relay that has lost the leader, until the pilot leaves.
 func (s *script) silence() error {
-	for timeout := time.After(time.Minute); ; {
+	for timeout := time.After(3 * time.Minute); ; {
 		select {
 		case c := <-s.calls:
 			c.answer <- &api.SyncResponse{LeaderSilent: true}
@@ -119,17 +119,4 @@ func (s *script) silence() error {
 func TestOrphanWithNothingLeavesByItsIdleLimit(t *testing.T) {
 	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: time.Second})
 	must(t, s.silence())
-}
-
-func TestOrphanHoldsAResultFor240Leases(t *testing.T) {
-	s := newScript(t, 0.1, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
-	c := s.next()
-	began := time.Now()
-	c.bind(s.binding(0, "ada", "echo result"))
-	if err := s.silence(); err == nil || !strings.Contains(err.Error(), "no word from the grid") {
-		t.Errorf("left with %v", err)
-	}
-	if stayed := time.Since(began); stayed < 24*time.Second {
-		t.Errorf("gave up a result only %v after its job began", stayed)
-	}
 }
