@@ -36,6 +36,7 @@ type Client struct {
 	Outputs  api.OutputsClient
 	Overview api.OverviewClient
 	Admin    api.AdminClient
+	Releases api.ReleasesClient
 
 	*connections
 	token       string
@@ -125,7 +126,8 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	c.Admin = api.NewAdminClient(web, url, connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option))), option)
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)))
+	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }
 

@@ -35,7 +35,8 @@ func changesGrid(request any) bool {
 	switch r := request.(type) {
 	case *api.ApplyRequest:
 		return !r.GetDryRun()
-	case *api.DrainSiteRequest, *api.RevokeRequest, *api.SetNodeStateRequest, *api.RotateKeyRequest, *api.Person:
+	case *api.DrainSiteRequest, *api.RevokeRequest, *api.SetNodeStateRequest, *api.RotateKeyRequest, *api.Person,
+		*api.PilotRelease, *api.SetReleaseRequest, *api.RemoveReleaseRequest:
 		return true
 	}
 	return false

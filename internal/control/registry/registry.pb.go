@@ -39,6 +39,7 @@ type State struct {
 	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // a time by which that key had been added
 	RotatedKey    uint32                 `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
 	Reprieve      *Reprieve              `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
+	Rollout       *api.Rollout           `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -153,6 +154,13 @@ func (x *State) GetRotatedKey() uint32 {
 func (x *State) GetReprieve() *Reprieve {
 	if x != nil {
 		return x.Reprieve
+	}
+	return nil
+}
+
+func (x *State) GetRollout() *api.Rollout {
+	if x != nil {
+		return x.Rollout
 	}
 	return nil
 }
@@ -376,7 +384,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xea\x05\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x96\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -393,7 +401,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x12\x1f\n" +
 	"\vrotated_key\x18\f \x01(\rR\n" +
 	"rotatedKey\x126\n" +
-	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x1a:\n" +
+	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x12*\n" +
+	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -450,8 +459,9 @@ var file_internal_control_registry_registry_proto_goTypes = []any{
 	nil,                     // 6: tess.registry.v1.State.VocabulariesEntry
 	nil,                     // 7: tess.registry.v1.Reprieve.MastersEntry
 	(*api.Directory)(nil),   // 8: tess.v1.Directory
-	(*api.IssuedToken)(nil), // 9: tess.v1.IssuedToken
-	(*api.Person)(nil),      // 10: tess.v1.Person
+	(*api.Rollout)(nil),     // 9: tess.v1.Rollout
+	(*api.IssuedToken)(nil), // 10: tess.v1.IssuedToken
+	(*api.Person)(nil),      // 11: tess.v1.Person
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
 	8,  // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
@@ -460,15 +470,16 @@ var file_internal_control_registry_registry_proto_depIdxs = []int32{
 	6,  // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
 	2,  // 4: tess.registry.v1.State.lost:type_name -> tess.registry.v1.Lost
 	1,  // 5: tess.registry.v1.State.reprieve:type_name -> tess.registry.v1.Reprieve
-	7,  // 6: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
-	9,  // 7: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	10, // 8: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	10, // 9: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 6: tess.registry.v1.State.rollout:type_name -> tess.v1.Rollout
+	7,  // 7: tess.registry.v1.Reprieve.masters:type_name -> tess.registry.v1.Reprieve.MastersEntry
+	10, // 8: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	11, // 9: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	11, // 10: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
