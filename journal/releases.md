@@ -1,0 +1,29 @@
+# How a pilot gets its program
+
+## The problem
+
+An independent model tester who set up sites found that each one without a shared folder had to install `tess`, and that an upgrade meant asking every admin.
+The program is 111 MB, or 43 MB gzipped. A region of 35,000 slots has about 1,100 machines of 32 cores.
+
+## Options
+
+| Source | Verdict |
+|---|---|
+| A web address that the operator gives | Least code. But workers behind a gateway reach only the grid, and the region's link would carry 47 GB that the planner does not know of. Not built. |
+| The matchmakers, or the stores | The same bytes on the link. Not built. |
+| The batch system's own file transfer | Slurm, Kubernetes and EC2 each differ, or have none. Not built. |
+| The caches | They serve sealed blocks, which takes `tess` to read. |
+| **The relays, which fetch from the stores** | Chosen. Every worker reaches them, also through a gateway. The link carries 43 MB for each relay and build. |
+
+That puts bulk on servers that had carried only polls. If a whole region started at once, two relays with 10 Gb/s each would need 19 s, by arithmetic; we have not run that.
+
+The hash travels in the script, so neither a relay nor a machine's cached copy is trusted. The script could have skipped the certificate and the token, which would also have allowed `wget`. We kept both, since a relay
+would otherwise send 43 MB to anybody. The site's own token would not do: relays cannot check it, and on EC2 jobs may read the script.
+
+The rollout is in the registry's state and not in `grid.yaml`, so applying an old layout does not undo it, and not in the directory, which every server is sent.
+
+## Left out
+
+- Running pilots are not replaced. Draining the site does that, and loses no work.
+- `remove` frees nothing on the stores, which delete only on the queue's tombstones. Fifty releases for two processors take under 9 GB, with their second copies.
+- A factory offers both processors until a pilot has joined, whichever its release has.
