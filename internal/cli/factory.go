@@ -22,7 +22,7 @@ func newFactoryCommand() *cobra.Command {
   max_pending  the most that may be waiting to join (no limit)
   budget       limit, pilot_hour, per: day or month (all time); needed for ec2
   pilot        cores, gpus, memory, disk, scratch, time, idle (4 cycles), notice (30s), tags, reclaimable (true),
-               program (this one), token_file, proxy, setup, args
+               program (this one; auto fetches it), token_file, proxy, setup, args
   slurm        account, partition, qos, min_time, nodes, options
   htcondor     ce, token_file, submit
   kubernetes   server, ca_file, token_file, namespace, image, pod, container

@@ -34,6 +34,7 @@ func guards(t *testing.T) map[string]guard {
 		"Grid": central(servers), "Grid.Enter": central("site"), "Admin": central("admin"),
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Replicas": central("origin"), "Custody.Tombstones": central("store"), "Custody.DropCopies": central("store"),
+		"Releases": central("admin"), "Releases.ForSite": central("site"), "Releases.FindBuild": central("relay"),
 		"Outputs": central("user admin"), "Outputs.Whereabouts": central("store"),
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
 		"Dispatch": central("relay"), "Stocks": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
@@ -42,6 +43,8 @@ func guards(t *testing.T) map[string]guard {
 	}
 	all := map[string]guard{
 		"POST /replica/messages":        central("matchmaker"),
+		"POST /replica/v1/echo":         central("matchmaker"),
+		"GET /v1/builds/0":              {"r0-relay-0", auth.Relay, "site"},
 		"GET /v1/backup":                central("admin"),
 		"PUT /v1/object":                {"store-0", auth.Store, "capability"},
 		"POST /v1/object":               {"store-0", auth.Store, "capability"},

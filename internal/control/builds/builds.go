@@ -53,7 +53,11 @@ func Mount(ctx context.Context, n *node.Node) {
 			http.NotFound(w, r)
 			return
 		}
-		switch _, err, _ := s.flights.Do(sum, func() (any, error) { return nil, s.stock(ctx, sum) }); {
+		trust := n.Directory().Lease()
+		if r.FormValue("paused") != "0" { // the script has failed once
+			trust = time.Second
+		}
+		switch _, err, _ := s.flights.Do(sum, func() (any, error) { return nil, s.stock(ctx, sum, trust) }); {
 		case connect.CodeOf(err) == connect.CodeNotFound:
 			http.NotFound(w, r)
 		case err != nil:
@@ -66,10 +70,10 @@ func Mount(ctx context.Context, n *node.Node) {
 
 func (s *shelf) path(sum string) string { return filepath.Join(s.dir, sum, api.BuildMember) }
 
-// stock sees to a whole copy. Each script checks what it gets, so reading the copy once a lease is enough.
-func (s *shelf) stock(ctx context.Context, sum string) error {
+// stock sees to a whole copy. Each script checks what it gets, so the last reading of the copy is trusted for a while.
+func (s *shelf) stock(ctx context.Context, sum string, trust time.Duration) error {
 	last, _ := s.checked.Load(sum)
-	if at, _ := last.(time.Time); time.Since(at) < s.node.Directory().Lease() {
+	if at, _ := last.(time.Time); time.Since(at) < trust {
 		return nil
 	}
 	if !s.whole(sum) {

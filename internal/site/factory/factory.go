@@ -34,6 +34,7 @@ type Factory struct {
 	job     backend.Job
 	backend backend.Backend
 	demand  api.DemandClient
+	release release
 
 	saved       []byte // the ledger as it is on disk
 	listFailure string // why the last two or more lists failed
@@ -48,9 +49,13 @@ func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
 	if err != nil {
 		return nil, err
 	}
-	f.demand = api.NewDemandClient(dial.WithToken(dialer.Matchmakers(cfg.invitation.GetMatchmakers), cfg.invitation.GetToken), dial.MatchmakerURL)
+	grid := dial.WithToken(dialer.Matchmakers(cfg.invitation.GetMatchmakers), cfg.invitation.GetToken)
+	f.demand, f.release = api.NewDemandClient(grid, dial.MatchmakerURL), release{cfg: cfg, grid: api.NewReleasesClient(grid, dial.MatchmakerURL)}
 	if f.job, err = cfg.job(); err != nil {
 		return nil, err
+	}
+	if cfg.Pilot.Program == autoProgram {
+		f.job.Fetch = f.release.lines
 	}
 	f.backend, err = cfg.backend(ctx, f.job)
 	return f, err
@@ -112,6 +117,7 @@ func (f *Factory) Run(ctx context.Context) error {
 }
 
 func (f *Factory) cycle(ctx context.Context) error {
+	f.followRelease(ctx)
 	now := time.Now()
 	listed, err := f.list(ctx)
 	if err != nil {
@@ -199,6 +205,9 @@ func (f *Factory) retire(ctx context.Context) error {
 func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
 	if f.ledger, err = loadLedger(f.cfg.Dir); err != nil {
 		return err
+	}
+	if f.followRelease(ctx); f.release.lack != "" {
+		return errors.New("the site would fail: " + f.release.lack)
 	}
 	fmt.Fprintf(w, "Each pilot is submitted as:\n\n%s\n", f.backend.Describe(f.newName()))
 	now := time.Now()

@@ -32,6 +32,8 @@ type ledger struct {
 	Cause     string    `json:"cause,omitempty"`
 	NotBefore time.Time `json:"not_before,omitzero"` // of the next start
 
+	Release string `json:"release,omitempty"` // that the waiting pilots will fetch
+
 	Surplus time.Time `json:"surplus,omitzero"` // since when more pilots have been coming than are wanted
 }
 

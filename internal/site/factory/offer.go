@@ -132,6 +132,9 @@ func (f *Factory) consult(ctx context.Context, now time.Time, ended map[string]*
 func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(f.cfg.Cycle.Std(), 5*time.Second))
 	defer cancel()
+	if f.release.lack != "" {
+		lendable, problem = 0, f.release.lack
+	}
 	likely, allowed := f.request(false, lendable, problem), f.request(true, lendable, problem)
 	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, likely)
 	if err != nil {

@@ -2,6 +2,7 @@
 //
 // The script trusts only the hash that it carries. Pilots of one account share a machine's copy,
 // and each checks it. A folder that is not the account's own is not used, since its owner could swap the copy afterwards.
+// A whole copy is never replaced, since on NFS that would break the pilots that run it on other machines.
 package fetch
 
 import (

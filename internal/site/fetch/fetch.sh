@@ -12,10 +12,10 @@ for tess_pause in 0 2 10; do
   for tess_relay in RELAYS; do
     printf 'header = "Authorization: Bearer %s"\n' "$tess_ticket" |
       curl -q -fsS -K - --connect-timeout 20 --speed-time 300 ${tess_proxy:+--noproxy "" --proxy "$tess_proxy"} \
-        --cacert "$tess_part/ca" --connect-to "::$tess_relay" "$tess_url$tess_sum" | gzip -dc >"$tess_part/tess" 2>/dev/null || continue
+        --cacert "$tess_part/ca" --connect-to "::$tess_relay" "$tess_url$tess_sum?paused=$tess_pause" | gzip -dc >"$tess_part/tess" 2>/dev/null || continue
     if tess_whole "$tess_part/tess"; then
       chmod 555 "$tess_part/tess"
-      mv -f "$tess_part/tess" "$tess_program"
+      ln "$tess_part/tess" "$tess_program" 2>/dev/null || tess_whole "$tess_program" || mv -f "$tess_part/tess" "$tess_program"
       rm -rf "$tess_part"
       break 2
     fi

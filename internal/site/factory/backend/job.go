@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"example.org/tess/internal/site/fetch"
 	"example.org/tess/internal/syntax/cmdline"
 )
 
@@ -22,6 +23,8 @@ type Job struct {
 	Program string // tess, on the worker
 	Args    []string
 	Setup   string // shell commands that run first
+	// Fetch, if set, returns the commands that run next, and bring fetch.Program in place of Program. They change with the site's release.
+	Fetch func(redacted bool) string
 
 	// The site's token is read from TokenFile on the worker, or else carried in the script.
 	Token, TokenFile string
@@ -32,6 +35,8 @@ type Job struct {
 	Notice       time.Duration
 	// OwnScratch means that Args name the jobs' folder, so the back end is not to provide Disk.
 	OwnScratch bool
+
+	shown bool // to a person, and so without secrets
 }
 
 // Log is the file for a pilot's output.
@@ -68,7 +73,11 @@ func (j Job) script(name, preamble, launcher string) string {
 	if j.TokenFile == "" {
 		join, input = "@/dev/stdin", " <<'TOKEN'\n"+j.Token+"\nTOKEN"
 	}
-	start := cmdline.Join([]string{j.Program, "pilot", "--join", join, "--name", name})
+	program, setup := cmdline.Join([]string{j.Program}), strings.TrimSpace(j.Setup)
+	if j.Fetch != nil {
+		program, setup = fetch.Program, strings.TrimSpace(setup+"\n"+j.Fetch(j.shown))
+	}
+	start := program + " " + cmdline.Join([]string{"pilot", "--join", join, "--name", name})
 	if strings.HasSuffix(name, batchMark) {
 		start += `"$member"`
 	}
@@ -82,7 +91,6 @@ func (j Job) script(name, preamble, launcher string) string {
 	if j.GPUs > 0 {
 		words = append(words, "--gpus", strconv.Itoa(j.GPUs))
 	}
-	setup := strings.TrimSpace(j.Setup)
 	if j.Time > 0 && setup != "" {
 		setup = fmt.Sprintf(timedSetup, setup, seconds(j.Time))
 		start += ` --lifetime "${tess_left}s"`
@@ -126,7 +134,7 @@ func (j Job) neededDisk() int64 {
 
 // redacted is the job as it may be shown.
 func (j Job) redacted() Job {
-	j.Token = "(the site's token)"
+	j.Token, j.shown = "(the site's token)", true
 	return j
 }
 
