@@ -20,7 +20,7 @@ func newFactoryCommand() *cobra.Command {
   backend      local, slurm, htcondor, kubernetes, ec2 or commands
   max_pilots, max_cores    the most that may exist, waiting or running; one is needed
   max_pending  the most that may be waiting to join (no limit)
-  budget       limit, pilot_hour, per: day or month (all time); needed for ec2
+  budget       limit, pilot_hour, egress_per_gb, per: day or month (all time); needed for ec2
   pilot        cores, gpus, memory, disk, scratch, time, idle (4 cycles), notice (30s), tags, reclaimable (true),
                program (this one; auto fetches it), token_file, proxy, setup, args
   slurm        account, partition, qos, min_time, nodes, options

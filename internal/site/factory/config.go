@@ -50,9 +50,10 @@ type Config struct {
 
 // Budget is money, in any one currency. A nil Limit is no budget.
 type Budget struct {
-	Limit     *float64 `yaml:"limit"`
-	PilotHour float64  `yaml:"pilot_hour"`
-	Per       string   `yaml:"per"` // day or month, in UTC; empty for all time
+	Limit       *float64 `yaml:"limit"`
+	PilotHour   float64  `yaml:"pilot_hour"`
+	EgressPerGB float64  `yaml:"egress_per_gb"` // of what its machines send
+	Per         string   `yaml:"per"`           // day or month, in UTC; empty for all time
 }
 
 // PilotConfig describes one pilot.
@@ -142,11 +143,14 @@ func (c *Config) job() (backend.Job, error) {
 		args = append(args, "--dir", p.Scratch)
 	}
 	args = append(args, p.Args...)
-	ownScratch := slices.ContainsFunc(args, func(arg string) bool { return arg == "--dir" || strings.HasPrefix(arg, "--dir=") })
 	token, err := auth.FormatInvitation(c.invitation)
 	return backend.Job{Prefix: c.id() + "-", Logs: filepath.Join(c.Dir, "logs"), Program: p.Program, Args: args, Setup: p.Setup, FactoryPaths: own,
 		Token: token, TokenFile: p.TokenFile, Cores: p.Cores, Memory: int64(p.Memory), Disk: int64(p.Disk), Time: p.Time.Std(),
-		GPUs: p.GPUs, Notice: p.Notice.Std(), OwnScratch: ownScratch}, err
+		GPUs: p.GPUs, Notice: p.Notice.Std(), OwnScratch: hasFlag(args, "--dir")}, err
+}
+
+func hasFlag(args []string, flag string) bool {
+	return slices.ContainsFunc(args, func(arg string) bool { return arg == flag || strings.HasPrefix(arg, flag+"=") })
 }
 
 func (c *Config) backend(ctx context.Context, job backend.Job) (backend.Backend, error) {

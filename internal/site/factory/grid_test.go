@@ -27,10 +27,18 @@ type site struct {
 }
 
 func newSite(t *testing.T, dir, config string, command func(...string) *exec.Cmd) *site {
+	return addSite(t, emptyGrid(t, 1), "r0-s0", dir, config, command)
+}
+
+func emptyGrid(t *testing.T, regions int) *gridtest.Grid {
 	shape := gridtest.Small()
-	shape.Pilots, shape.Lease = 0, units.Duration(3*time.Second)
-	s := &site{gridtest.Start(t, shape), t, dir, command}
-	for name, from := range map[string]string{"tess": gridtest.Build(t), "token": localgrid.TokenPath(s.Dir, api.Role_ROLE_SITE, "r0-s0")} {
+	shape.Pilots, shape.Regions, shape.Lease = 0, regions, units.Duration(3*time.Second)
+	return gridtest.Start(t, shape)
+}
+
+func addSite(t *testing.T, g *gridtest.Grid, name, dir, config string, command func(...string) *exec.Cmd) *site {
+	s := &site{g, t, dir, command}
+	for name, from := range map[string]string{"tess": gridtest.Build(t), "token": localgrid.TokenPath(s.Dir, api.Role_ROLE_SITE, name)} {
 		s.check(localgrid.Install(from, filepath.Join(dir, name)))
 	}
 	s.check(os.WriteFile(dir+"/site.yaml", []byte("join: '@token'\ncycle: 200ms\ntimeout: 5s\n"+config), 0o644))
@@ -60,6 +68,21 @@ func (s *site) committed(task string) (n int) {
 	_, counts, _ := strings.Cut(s.Run("status", task, "--json"), `"committed":`)
 	_, _ = fmt.Sscanf(strings.TrimSpace(counts), "%d", &n)
 	return n
+}
+
+// finishes waits for a task whose jobs write their numbers, and checks those.
+func (s *site) finishes(task string, jobs int) {
+	s.Run("wait", task, "--timeout", "2m")
+	s.Run("get", task, "results")
+	for job := range jobs {
+		if out, err := os.ReadFile(fmt.Sprintf("%s/results/%d/out", s.Work, job)); string(out) != fmt.Sprintf("job %d\n", job) {
+			s.t.Errorf("job %d wrote %q: %v", job, out, err)
+		}
+	}
+}
+
+func (s *site) awaitRunning(task string, jobs int) {
+	s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), "\n"+task+".") == jobs })
 }
 
 // survives runs a task while pilots are cancelled and the factory is killed. pilots asks the site itself.
@@ -95,13 +118,7 @@ func (s *site) survives(limit int, pilots func() []string, cancel func(id string
 		kill()
 		kill = s.start()
 	}
-	s.Run("wait", task, "--timeout", "2m")
-	s.Run("get", task, "results")
-	for job := range jobs {
-		if out, err := os.ReadFile(fmt.Sprintf("%s/results/%d/out", s.Work, job)); string(out) != fmt.Sprintf("job %d\n", job) {
-			s.t.Errorf("job %d wrote %q: %v", job, out, err)
-		}
-	}
+	s.finishes(task, jobs)
 	kill()
 	s.Eventually("the orphaned pilots to end themselves", func() bool { return len(pilots()) == 0 })
 	if most.Load() != int64(limit) {
@@ -223,19 +240,16 @@ func (s *site) ledger() *ledger {
 func TestScatteredJobsAreGatheredAndTheSparePilotsLeave(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 3\npilot: {cores: 4, memory: 4GB, idle: 2s, args: [--any-user]}", plain)
-	running := func(task string, n int) {
-		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), "\n"+task+".") == n })
-	}
 	s.start()
 	// Each wide job has a pilot started and leaves one core of it, which a job that saves then gets.
 	wide := s.Run("submit", "--count", "3", "--cores", "3", "--memory", "100MB", "--", "sleep", "600")
-	running(wide, 3)
+	s.awaitRunning(wide, 3)
 	saving := s.Run("submit", "--count", "3", "--memory", "100MB", "--checkpoint", "state", "--save-every", "1s", "--", "sh", "-c",
 		`trap 'echo $TESS_ATTEMPT >> state; exit 85' TERM; [ $TESS_ATTEMPT = 1 ] || [ -s state ] || exit 1; sleep 600 & wait`)
-	running(saving, 3)
+	s.awaitRunning(saving, 3)
 	s.Run("cancel", wide)
 	s.Eventually("one pilot to be left", func() bool { return len(s.ledger().Pilots) == 1 })
-	running(saving, 3)
+	s.awaitRunning(saving, 3)
 	if l := s.ledger(); l.Failures != 0 || len(l.Pilots) != 1 {
 		t.Errorf("%d pilots run the three jobs, after %d failures", len(l.Pilots), l.Failures)
 	}

@@ -26,7 +26,7 @@ type ledger struct {
 	Pilots  map[string]*entry `json:"pilots"`
 
 	Period string  `json:"period,omitempty"` // of Spent
-	Spent  float64 `json:"spent,omitempty"`  // on pilots that have ended
+	Spent  float64 `json:"spent,omitempty"`  // on traffic, and on pilots that have ended
 
 	Failures  int       `json:"failures,omitempty"` // cycles with a failure since a pilot last joined
 	Cause     string    `json:"cause,omitempty"`
@@ -45,6 +45,7 @@ type entry struct {
 	Joined  bool      `json:"joined,omitempty"`
 	Doomed  bool      `json:"doomed,omitempty"`  // to be stopped, or already counted as a failure
 	Excused bool      `json:"excused,omitempty"` // the grid was out of reach while it was coming
+	Sent    int64     `json:"sent,omitempty"`    // bytes that have been charged for
 
 	// These are fixed when it is asked for, whatever the site's file says later.
 	Cores    int            `json:"cores"`

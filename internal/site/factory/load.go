@@ -120,6 +120,8 @@ func (l *loader) limits() {
 		limit := *cmp.Or(b.Limit, new(-1.0))
 		l.need(limit >= 0 && !math.IsInf(limit, 0), "budget.limit", "must say how much may be spent")
 		l.need(b.PilotHour > 0, "budget.pilot_hour", "must say the most that a pilot costs an hour")
+		l.need(b.EgressPerGB >= 0 && b.EgressPerGB < 1e9, "budget.egress_per_gb", "must be a price")
+		l.need(b.EgressPerGB == 0 || l.Backend == "ec2" || hasFlag(l.Pilot.Args, "--cloud"), "budget.egress_per_gb", "needs --cloud in pilot.args, since only such pilots count their traffic")
 		l.need(slices.Contains([]string{"", "day", "month"}, b.Per), "budget.per", "must be day or month, or be left out for all time")
 		l.need(limit <= 0 || limit >= l.fullCost(), "budget.limit", "is less than the %.2f that is set aside for one pilot", l.fullCost())
 	}

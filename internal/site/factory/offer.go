@@ -145,6 +145,7 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 	}
 	if trial, err := f.demand.Offer(ctx, allowed); err == nil { // or else in the next cycle
 		trial.Left, trial.Wanted = append(trial.Left, answer.GetLeft()...), min(trial.GetWanted(), 1)
+		proto.Merge(trial, &api.OfferResponse{SentBytes: answer.GetSentBytes()})
 		f.seen.trying, answer = trial.GetWanted() > 0, trial
 	}
 	return answer, nil

@@ -72,7 +72,7 @@ func (p *policy) observe(now time.Time, listed []backend.Pilot) (ended map[strin
 		if e := p.Pilots[name]; e.listed == nil && !e.Joined && e.Running.IsZero() && begun[backend.Batch(name)] {
 			delete(p.Pilots, name) // its allocation has started with fewer nodes
 		} else if e.listed == nil && !e.connected && (e.Joined || now.After(e.DueBy)) {
-			e.charged = min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
+			e.charged = e.cost(now)
 			p.Spent += e.charged
 			delete(p.Pilots, name)
 			ended[name] = e
@@ -134,6 +134,7 @@ func (p *policy) hear(now time.Time, answer *api.OfferResponse, ended map[string
 		}
 		join(p.Pilots[name], true)
 	}
+	p.chargeTraffic(answer.GetSentBytes(), ended)
 }
 
 // excuse is for a cycle in which the matchmaker did not answer. That a pilot does
@@ -184,18 +185,6 @@ func (p policy) room(counts func(*entry) bool) int {
 		room = min(room, int(math.Floor(float64(*p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
 	}
 	return room
-}
-
-// affordable is how many more pilots could run their whole time within the budget.
-func (p policy) affordable() int {
-	if p.cfg.Budget.Limit == nil {
-		return math.MaxInt32
-	}
-	left := *p.cfg.Budget.Limit - p.Spent
-	for _, name := range p.names() {
-		left -= p.Pilots[name].SetAside
-	}
-	return int(min(max(left/p.cfg.fullCost(), 0), math.MaxInt32))
 }
 
 // startable counts every pilot against the limits, those that are leaving too.
@@ -356,13 +345,13 @@ func (p *policy) replaceStuck(now time.Time) {
 	}
 }
 
-// stops dooms the pilots that are past their time or the limits, or were held or evicted after they had joined.
+// stops dooms the pilots that are past their time, the limits or the budget, or were held or evicted after they had joined.
 // It returns the doomed ones that are still listed. Of an allocation it returns one, once all are doomed.
 func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	names := p.names()
 	slices.SortStableFunc(names, func(a, b string) int { return p.Pilots[b].Asked.Compare(p.Pilots[a].Asked) })
 	staying := func(e *entry) bool { return !e.Doomed && (e.listed != nil || e.connected) }
-	over := p.room(staying) < 0
+	over, broke := p.room(staying) < 0, p.drained(now)
 	for _, name := range names {
 		e := p.Pilots[name]
 		life := *cmp.Or(e.Time, new(p.cfg.Pilot.Time.Std()))
@@ -372,7 +361,7 @@ func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 			}
 			over = p.room(staying) < 0
 		}
-		if life > 0 && !e.Running.IsZero() && now.Sub(e.Running) > life+overtime/2 {
+		if broke || life > 0 && !e.Running.IsZero() && now.Sub(e.Running) > life+overtime/2 {
 			e.Doomed = true
 		}
 		if e.Joined && len(e.listed) == 1 && e.listed[0].Stuck != "" && !e.listed[0].MayStart {

@@ -5,10 +5,12 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/site/factory/backend/peertest"
 )
@@ -108,7 +110,7 @@ slurm: {nodes: 3-4, min_time: 10m}`, cluster.Dir), cluster.Command)
 	jobs := lister(t, cluster, "squeue", "--noheader", "--format=%i")
 	hold := func(count int) (task string) {
 		task = s.Run("submit", "--count", fmt.Sprint(count), "--memory", "100MB", "--", "sleep", "600")
-		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), "\n"+task+".") == count })
+		s.awaitRunning(task, count)
 		return task
 	}
 	kill := s.start()
@@ -119,4 +121,33 @@ slurm: {nodes: 3-4, min_time: 10m}`, cluster.Dir), cluster.Command)
 	s.Run("submit", "--wait", "--count", "6", "--memory", "100MB", "--", "true")
 	s.Run("cancel", first)
 	s.Eventually("the orphaned job to end itself", func() bool { return len(jobs()) == 0 })
+}
+
+func TestOneTaskRunsOnRealSlurmAndHTCondorWithPilotsThatBringThemselves(t *testing.T) {
+	slurm, condor, g := peertest.Slurm(t, 1), peertest.HTCondor(t), emptyGrid(t, 2)
+	g.Run("admin", "release", "add", "new", gridtest.Build(t))
+	g.Run("admin", "release", "set", "new")
+	const config = "max_pilots: 2\npilot: {cores: 2, memory: 1GiB, time: 2h, idle: 1m, notice: 500ms"
+	s := addSite(t, g, "r0-s0", slurm.Dir, "backend: slurm\n"+config+", program: auto, setup: export TMPDIR="+slurm.Dir+"}", slurm.Command)
+	s.start()
+	addSite(t, g, "r1-s0", condor.Dir, "backend: htcondor\n"+config+"}", condor.Command).start()
+	// Without this, the quicker site could finish the task alone.
+	first := g.Run("submit", "--count", "8", "--memory", "100MB", "--", "sleep", "600")
+	s.awaitRunning(first, 8)
+	for _, folder := range []string{slurm.Dir, condor.Dir + "/../execute/*"} {
+		if builds, _ := filepath.Glob(folder + "/tess-builds-*/*/tess"); len(builds) == 0 {
+			t.Errorf("no pilot has fetched a build into %s", folder)
+		}
+	}
+
+	const jobs = 80
+	task := g.Run("submit", "--count", fmt.Sprint(jobs), "--memory", "100MB", "--output", "out", "--", "sh", "-c", "sleep 0.5; echo job {job} > out")
+	g.Run("cancel", first)
+	g.Eventually("both sites to commit", func() bool {
+		committed := g.Run("jobs", task, "--state", "committed", "--json")
+		return strings.Contains(committed, `"r0"`) && strings.Contains(committed, `"r1"`)
+	})
+	condor.Stop()
+	s.finishes(task, jobs)
+	s.awaitProblem("site r1-s0 is failing: its pilots cannot be listed")
 }

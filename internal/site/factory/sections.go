@@ -67,6 +67,7 @@ func (l *loader) slurm() {
 
 func (l *loader) htcondor() {
 	l.HTCondor = cmp.Or(l.HTCondor, &backend.HTCondorConfig{})
+	l.Pilot.Program = cmp.Or(l.Pilot.Program, autoProgram)
 	h := l.HTCondor
 	l.need(matches(`|[\w.-]+(:\d+)?`, h.CE), "htcondor.ce", "must be HOST or HOST:PORT")
 	l.need(h.TokenFile == "" || h.CE != "", "htcondor.token_file", "is for a compute entrypoint, and ce names none")
@@ -94,7 +95,7 @@ func (l *loader) kubernetes() {
 	l.need(err == nil, "kubernetes", "has a pod or container that is not JSON; quote keys that are numbers: %v", err)
 	l.need(l.Pilot.Memory > 0, "pilot.memory", "must say what to request for a pod, which would otherwise lend its whole node's")
 	l.need(l.Pilot.Disk > 0, "pilot.disk", "must say what to request for a pod, which would otherwise lend its whole node's")
-	l.Pilot.Program = cmp.Or(l.Pilot.Program, "tess")
+	l.Pilot.Program = cmp.Or(l.Pilot.Program, autoProgram)
 }
 
 func (l *loader) ec2() {

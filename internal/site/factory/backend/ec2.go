@@ -148,8 +148,7 @@ func (e *EC2) rootVolume(ctx context.Context) (*volume, error) {
 	for _, image := range out.Images {
 		for _, mapping := range image.BlockDeviceMappings {
 			if device := aws.ToString(mapping.DeviceName); device == aws.ToString(image.RootDeviceName) && mapping.Ebs != nil {
-				// A quarter more is for idle software and the file system.
-				return &volume{device, aws.ToInt32(mapping.Ebs.VolumeSize) + int32(e.job.neededDisk()/4*5>>30) + 1}, nil
+				return &volume{device, aws.ToInt32(mapping.Ebs.VolumeSize) + int32(e.job.roomyDisk()>>30) + 1}, nil
 			}
 		}
 	}

@@ -29,7 +29,9 @@ type HTCondor struct {
 const (
 	scriptSuffix = ".sh"
 	// The worker's copy of the script holds the token, and lies in the folder in which the pilot makes its own.
-	condorPreamble = `rm -f "$0"`
+	// A job gets no PATH, so the pilot takes the shell's default to find nvidia-smi and apptainer.
+	condorPreamble = `rm -f "$0"
+export PATH`
 )
 
 // The values of JobStatus that matter here.
@@ -53,7 +55,7 @@ func (h HTCondor) submitFile(name string) string {
 	set("request_cpus", h.Cores)
 	set("request_gpus", h.GPUs)
 	set("request_memory", mebibytes(h.Memory))
-	if disk := h.neededDisk(); disk > 0 {
+	if disk := h.roomyDisk(); disk > 0 {
 		set("request_disk", fmt.Sprint(mebibytes(disk), "M"))
 	}
 	set("want_graceful_removal", true)

@@ -53,11 +53,11 @@ func TestRealHTCondor(t *testing.T) {
 
 	t.Run("requests and holds", func(t *testing.T) {
 		job := job
-		job.GPUs, job.Disk = 2, 1<<30
+		job.GPUs, job.Disk, job.Setup = 2, 1<<30, "printenv PATH"
 		h := open(HTCondorConfig{})(job)
 		check(t, h.Start(t.Context(), "tess-a-3"))
 		contains(t, awaitFile(t, pool.Dir+"/tess-a-3.began"), "--gpus\n2\n", "GPU-a", "GPU-b")
-		contains(t, pool.Run("condor_q", "-af", "RequestCpus", "RequestMemory", "RequestDisk", "AllowedExecuteDuration"), "2 1024 1048576 3600")
+		contains(t, pool.Run("condor_q", "-af", "RequestCpus", "RequestMemory", "RequestDisk", "AllowedExecuteDuration"), "2 1024 1310720 3600")
 		pool.Run("condor_hold", "-all", "-reason", "over its quota")
 		held := awaitListed(t, h, "tess-a-3", "Stuck:HTCondor holds it: over its quota")
 		check(t, HTCondor{Job: job}.Sweep(t.Context(), []Pilot{held}), h.Stop(t.Context(), held))

@@ -132,6 +132,9 @@ func (j Job) neededDisk() int64 {
 	return j.Disk
 }
 
+// roomyDisk is that, where nothing else makes room for idle software and the pilot's own program.
+func (j Job) roomyDisk() int64 { return j.neededDisk() / 4 * 5 }
+
 // redacted is the job as it may be shown.
 func (j Job) redacted() Job {
 	j.Token, j.shown = "(the site's token)", true

@@ -53,13 +53,12 @@ func NewKubernetes(job Job, cfg KubernetesConfig) (*Kubernetes, error) {
 // factory labels its pods, and names the secret that holds the site's token.
 func (k *Kubernetes) factory() string { return strings.TrimSuffix(k.job.Prefix, "-") }
 
-func (k *Kubernetes) pod(name string) object {
-	job := k.job
-	requests := object{"cpu": job.Cores, "memory": job.Memory, "ephemeral-storage": job.neededDisk(), "nvidia.com/gpu": int64(job.GPUs)}
+func (k *Kubernetes) pod(job Job, name string) object {
+	requests := object{"cpu": job.Cores, "memory": job.Memory, "ephemeral-storage": job.roomyDisk(), "nvidia.com/gpu": int64(job.GPUs)}
 	maps.DeleteFunc(requests, func(_ string, amount any) bool { return amount == int64(0) })
 	limits := maps.Clone(requests)
 	delete(limits, "cpu")               // a quota would throttle the pilot together with its jobs
-	delete(limits, "ephemeral-storage") // idle software may take more than is lent, and the pod would be evicted
+	delete(limits, "ephemeral-storage") // one job's excess would evict them all
 	volumes, mounts := []any{object{"name": "tess-scratch", "emptyDir": object{}}}, []any{object{"name": "tess-scratch", "mountPath": "/tmp"}}
 	if job.TokenFile == "" {
 		job.TokenFile = tokenMount + "/token"
@@ -119,7 +118,7 @@ func (k *Kubernetes) Start(ctx context.Context, name string) error {
 			return fmt.Errorf("%w: store the site's token: %w", ErrRefused, err)
 		}
 	}
-	return k.api.call(ctx, http.MethodPost, "pods?fieldValidation=Strict", k.pod(name), nil)
+	return k.api.call(ctx, http.MethodPost, "pods?fieldValidation=Strict", k.pod(k.job, name), nil)
 }
 
 type kubeCause struct{ Type, Status, Reason, Message string }
@@ -212,6 +211,6 @@ func (*Kubernetes) Lag() time.Duration { return 0 }
 
 // Describe implements Backend.
 func (k *Kubernetes) Describe(name string) string {
-	text, _ := yaml.Marshal(k.pod(name)) // it is made of what YAML can hold
+	text, _ := yaml.Marshal(k.pod(k.job.redacted(), name)) // it is made of what YAML can hold
 	return "POST " + k.api.base + "pods\n" + string(text)
 }

@@ -27,7 +27,7 @@ func TestRealKubernetesAPI(t *testing.T) {
 		k := open(job, object{"metadata": object{"labels": object{"queue": "q", factoryLabel: "hidden"}}, "spec": object{"activeDeadlineSeconds": nil, "restartPolicy": "Always"}})
 		check(t, k.Start(t.Context(), "tess-a-3"))
 		contains(t, server.Kubectl("get", "pod/tess-a-3", "-o", "jsonpath={.metadata.labels.queue} <{.spec.activeDeadlineSeconds}> {.spec.restartPolicy} {.spec.containers[0]}"), "q <> Never",
-			`"requests":{"cpu":"2","ephemeral-storage":"1073741824","memory":"1073741824","nvidia.com/gpu":"2"}`, "echo $$$$", "CUDA_VISIBLE_DEVICES-0,1")
+			`"requests":{"cpu":"2","ephemeral-storage":"1342177280","memory":"1073741824","nvidia.com/gpu":"2"}`, "echo $$$$", "CUDA_VISIBLE_DEVICES-0,1")
 		server.SetStatus("pod/tess-a-3", `{"conditions": [{"type": "PodScheduled", "status": "False", "reason": "Unschedulable", "message": "0/3 nodes"}]}`)
 		awaitListed(t, k, "tess-a-3", "Waits:Unschedulable: 0/3 nodes Stuck: ")
 		server.SetStatus("pod/tess-a-3", `{"containerStatuses": [{"name": "pilot", "state": {"waiting": {"reason": "ImagePullBackOff"}}}]}`)
