@@ -8,20 +8,20 @@ import (
 
 func TestNoFlagIsDroppedOrReadAsOctal(t *testing.T) {
 	for line, want := range map[string]string{
-		"submit --glob a --glob b":                  `already given as "a"`,
-		"submit --merge a --merge b":                "already given",
-		"submit --stream --stream=false":            "already given",
-		"merge --output a --output b":               "already given",
-		"dataset add --from-task 1 --from-task 2":   "already given",
-		"dataset list --config a --config b":        "already given",
-		"submit --count 0x10":                       "not a whole decimal number",
-		"submit --count 0020":                       "--count 20",
-		"submit --slices 09 --cores 08 --cores 08":  "--cores 8",
-		"dataset add --from-task 010":               "--from-task 10",
-		"submit --output a --output b --merge=c\td": "--output a --output b --merge c d",
-		"pilot --slots 1 --slots 010":               "--slots 10",
-		"admin restore --without a --without b":     "--without [a,b]",
-		"admin restore --store a:1 --store b:1":     "--store [a:1,b:1]",
+		"submit --glob a --glob b":                      `already given as "a"`,
+		"submit --merge a --merge b":                    "already given",
+		"submit --stream --stream=false":                "already given",
+		"merge --output a --output b":                   "already given",
+		"dataset add --expect-files 1 --expect-files 2": "already given",
+		"dataset list --config a --config b":            "already given",
+		"submit --count 0x10":                           "not a whole decimal number",
+		"submit --count 0020":                           "--count 20",
+		"submit --slices 09 --cores 08 --cores 08":      "--cores 8",
+		"dataset add --expect-files 010":                "--expect-files 10",
+		"submit --output a --output b --merge=c\td":     "--output a --output b --merge c d",
+		"pilot --slots 1 --slots 010":                   "--slots 10",
+		"admin restore --without a --without b":         "--without [a,b]",
+		"admin restore --store a:1 --store b:1":         "--store [a:1,b:1]",
 	} {
 		cmd, args, err := newRootCommand().Find(strings.Split(line, " "))
 		if err != nil {
