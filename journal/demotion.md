@@ -32,14 +32,14 @@ the rule is two filters around Raft: one on the votes that are counted, and one 
 | 807 | Two that stayed gave D an entry, and both lost it. Only D could win, and it never campaigned. We had thought that an entry on two that stay is always enough. | A member that recovers the usual way renounces the demotion. Two such votes may elect a demoted member. |
 | 2594 | One of the two that had to hold each entry was abstaining from its own removal. | The demotion ends before any other change. |
 
-After those changes, the fresh seeds 3001 to 5000 passed, with 2,499 demotions, 17,224 old disks and 4,867 empty ones.
+After those changes, the fresh seeds 3001 to 5000 passed, with 2,499 demotions, 17,224 old disks and 4,867 empty ones. So did the same seeds of the two older simulations.
 
 Then one rule at a time was removed. Each of these fails a scripted test, and none failed the first 24 seeds: withholding entries, counting one demoted vote, not vouching while behind,
 not vouching with a change pending, no vouching for a member that has moved, and electing a demoted member. That only members who have renounced may elect one rests on the argument alone: no test reaches its race.
 
 ## Result and cost
 
-On real processes under load, the tester's script now sees commits pause for 1.0 s at the restart, with no operator. Removing the lost members by hand had given 0.9 s.
+On real processes under load, the tester's script now sees commits pause for 1.0 s at the restart, with no operator, in 3 runs of 3. Removing the lost members by hand had given 0.9 s.
 
 - While two are away, commits stop for as long as a third is down, as they did before.
 - Two survivors that restart at the same time still wait for an operator. `TestTwoOldDisksDoNotReviveADemotion` shows why they must.

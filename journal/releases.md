@@ -22,6 +22,12 @@ would otherwise send 43 MB to anybody. The site's own token would not do: relays
 
 The rollout is in the registry's state and not in `grid.yaml`, so applying an old layout does not undo it, and not in the directory, which every server is sent.
 
+## Tried
+
+On a local grid, adding builds for both processors took 7.6 s, nearly all of it CPU. A task of 60 jobs then ran through three releases: one that panics, which `grid --check` quoted; release 0.6; and this one, after a drain. All 60 committed.
+
+At first a relay read its copy only once a lease. After the copy was damaged, four pilots in a row failed. A script's second try now makes the relay read it again.
+
 ## Left out
 
 - Running pilots are not replaced. Draining the site does that, and loses no work.

@@ -20,7 +20,7 @@ The verdict is that of `platform/outlier`: over 200 ms four times in a row, and 
   logged more between attempts: six attempts in two minutes all failed. `StepAside` logs nothing for up to 15 s, and keeps trying.
 - **It asked the others after every echo,** through the slow link, and waited 3 s for each echo. Handing over took 21 to 23 s. It now waits 1 s, and asks once.
 - **A leader's link is the only one that is loaded.** With all links at 1 MB/s and more load than that, the leader is far behind its idle peers, and so is each successor. A member that has handed over therefore
-  times its link again. If that is now as good as the others', later leaders stay, for ten minutes and for as long as their links remain full. That case costs one hand-over.
+  times its link again. If that is now as good as the others', later leaders stay, for ten minutes and for as long as their links remain full. That case costs one hand-over; without the rule, two members had handed over within the test's 30 s.
 
 ## Result
 
