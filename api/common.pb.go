@@ -841,30 +841,31 @@ func (x *Stored) GetRegions() []string {
 
 // Program says how a job runs.
 type Program struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Command        []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"` // with placeholders
-	Env            map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Outputs        []string               `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"` // globs
-	Stream         bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`  // inputs are URLs, and need no room on the disk; a stream_as overrides it
-	StreamAs       StreamAs               `protobuf:"varint,64,opt,name=stream_as,json=streamAs,proto3,enum=tess.v1.StreamAs" json:"stream_as,omitempty"`
-	Slices         uint32                 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
-	Merge          []string               `protobuf:"bytes,6,rep,name=merge,proto3" json:"merge,omitempty"` // already split into words
-	KeepSteps      bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
-	Checkpoint     string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	SaveEveryS     float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
-	ImagePath      string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`                   // an image that is already on the machine, under /cvmfs
-	SaveSignal     string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"`                // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
-	Result         string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                                          // of a job in a merge's tree: fills {output}, and no sent file may pass for it
-	Entries        string                 `protobuf:"bytes,20,opt,name=entries,proto3" json:"entries,omitempty"`                                        // a tree in each input: a run of the program covers some of its entries, {first} up to {last}
-	EntriesPerStep uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"` // 0 has the pilot size each run to about save_every_s
-	DiscardFiles   bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`         // without outputs, keep none of the files that the program makes
-	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
-	Columns        []string               `protobuf:"bytes,80,rep,name=columns,proto3" json:"columns,omitempty"`                                        // what it reads of `entries`, or of Events, as in Selection. Only a hint: it decides what is staged.
-	WholeReads     bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`               // with stream: a run fails if it leaves any response before its end
-	Sample         float64                `protobuf:"fixed64,150,opt,name=sample,proto3" json:"sample,omitempty"`                                       // with entries: only this share of each file's is run, the same each time; 0 is all
-	Preview        bool                   `protobuf:"varint,151,opt,name=preview,proto3" json:"preview,omitempty"`                                      // with entries: early ranges are short, and spread over the datasets and files. Only a hint.
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Command         []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"` // with placeholders
+	Env             map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Outputs         []string               `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"` // globs
+	Stream          bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`  // inputs are URLs, and need no room on the disk; a stream_as overrides it
+	StreamAs        StreamAs               `protobuf:"varint,64,opt,name=stream_as,json=streamAs,proto3,enum=tess.v1.StreamAs" json:"stream_as,omitempty"`
+	Slices          uint32                 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
+	Merge           []string               `protobuf:"bytes,6,rep,name=merge,proto3" json:"merge,omitempty"` // already split into words
+	KeepSteps       bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
+	Checkpoint      string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	SaveEveryS      float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
+	ImagePath       string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`                     // an image that is already on the machine, under /cvmfs
+	SaveSignal      string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"`                  // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
+	Result          string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                                            // of a job in a merge's tree: fills {output}, and no sent file may pass for it
+	Entries         string                 `protobuf:"bytes,20,opt,name=entries,proto3" json:"entries,omitempty"`                                          // a tree in each input: a run of the program covers some of its entries, {first} up to {last}
+	EntriesPerStep  uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"`   // 0 has the pilot size each run to about save_every_s
+	DiscardFiles    bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`           // without outputs, keep none of the files that the program makes
+	StayUp          bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                             // the program is started once, and asks for one step after another
+	Columns         []string               `protobuf:"bytes,80,rep,name=columns,proto3" json:"columns,omitempty"`                                          // what it reads of `entries`, or of Events, as in Selection. Only a hint: it decides what is staged.
+	WholeReads      bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`                 // with stream: a run fails if it leaves any response before its end
+	Sample          float64                `protobuf:"fixed64,150,opt,name=sample,proto3" json:"sample,omitempty"`                                         // with entries: only this share of each file's is run, the same each time; 0 is all
+	Preview         bool                   `protobuf:"varint,151,opt,name=preview,proto3" json:"preview,omitempty"`                                        // with entries: early ranges are short, and spread over the datasets and files. Only a hint.
+	SampleStretches uint32                 `protobuf:"varint,152,opt,name=sample_stretches,json=sampleStretches,proto3" json:"sample_stretches,omitempty"` // in how many stretches of each file; the leader sets it, by the number of files
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -1042,6 +1043,13 @@ func (x *Program) GetPreview() bool {
 		return x.Preview
 	}
 	return false
+}
+
+func (x *Program) GetSampleStretches() uint32 {
+	if x != nil {
+		return x.SampleStretches
+	}
+	return 0
 }
 
 // Claims is the signed content of every token.
@@ -1507,7 +1515,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\tR\breceipts\x12\x1d\n" +
 	"\n" +
 	"list_bytes\x18\x05 \x01(\x03R\tlistBytes\x12\x18\n" +
-	"\aregions\x18\x14 \x03(\tR\aregions\"\xc2\x05\n" +
+	"\aregions\x18\x14 \x03(\tR\aregions\"\xee\x05\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1536,7 +1544,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\vwhole_reads\x18< \x01(\bR\n" +
 	"wholeReads\x12\x17\n" +
 	"\x06sample\x18\x96\x01 \x01(\x01R\x06sample\x12\x19\n" +
-	"\apreview\x18\x97\x01 \x01(\bR\apreview\x1a6\n" +
+	"\apreview\x18\x97\x01 \x01(\bR\apreview\x12*\n" +
+	"\x10sample_stretches\x18\x98\x01 \x01(\rR\x0fsampleStretches\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x05\n" +

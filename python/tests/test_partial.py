@@ -3,6 +3,7 @@
 import json
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -73,7 +74,7 @@ def test_a_sample_is_fixed_and_says_that_it_is_one(grid, tmp_path):
         manifest = apart.get(tmp_path)
         assert whole.partial() == (taken, pytest.approx(0.1))
     assert len(set(taken)) == ALL // 10
-    assert {(number - 1000) // 250 for number in taken} >= set(range(10))
+    assert {(number - 1000) // 500 for number in taken} >= set(range(5))
     assert manifest["sampled"] and not manifest["complete"] and manifest["left_out"][0]["sample"] == 0.1
 
 
@@ -87,3 +88,19 @@ def test_result_shows_progress(grid, capsys):
     assert len(tess.map(slowly, dataset="tree", columns="number").result()) == ALL
     shown = capsys.readouterr()
     assert "entries/s, about" in shown.err and not shown.out
+
+
+def test_more_datasets_than_slots_all_have_an_early_value(own_grid):
+    names = [f"copy{i}" for i in range(6)]
+    for name in names:
+        subprocess.run(["tess", "dataset", "add", name, "tree/"], check=True)
+
+    def crawl(events):
+        time.sleep(len(events) / 10)
+        return len(events)
+
+    task, end = tess.map(crawl, dataset=names, columns="number"), time.monotonic() + 120
+    while not all(value for value, _ in task.partials().values()):
+        assert time.monotonic() < end  # each job would take 380 s
+        time.sleep(0.2)
+    task.cancel()

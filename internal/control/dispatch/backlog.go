@@ -173,6 +173,7 @@ func (b *backlog) fail(id schedule.JobID, reason string) {
 func (b *backlog) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	b.admitJobSites(task, p.Needs)
 	u := unit(task, p)
+	u.Dataset = p.Job.Plan.GetDataset()
 	if len(u.Avoid) > 0 && b.Known(queue.Nights) {
 		u.ReturnLeases = p.Past().ReturnLeases()
 	}

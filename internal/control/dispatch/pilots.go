@@ -163,6 +163,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:
 			reply.bind = append(reply.bind, a.id)
+			reply.askToGiveWay(a, r.sched)
 			r.backlog.askForLesson(&reply, a.id)
 		}
 	}

@@ -49,6 +49,7 @@ type answer struct {
 	incarnation uint64
 	response    *api.SyncResponse
 	bind        []schedule.AttemptID
+	giveWay     map[schedule.AttemptID]float64
 	staged      map[schedule.AttemptID]*api.Selection // for those that are asked for a lesson
 	session     *api.Claims                           // of its pilot
 }
@@ -219,7 +220,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 				} else if err != nil {
 					return err
 				}
-				b.StagedColumns = a.staged[id]
+				b.StagedColumns, b.GiveWay = a.staged[id], a.giveWay[id]
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 				bytes += proto.Size(b)
 			}
@@ -233,4 +234,14 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 // hold bounds the time for which a caller asks to wait.
 func (s *Service) hold(seconds float64) time.Duration {
 	return api.Duration(min(seconds, s.cfg.Node.Directory().Lease().Seconds()))
+}
+
+func (a *answer) askToGiveWay(at *attempt, sched fleetScheduler) {
+	if !at.task.Preview {
+		return
+	}
+	if a.giveWay == nil {
+		a.giveWay = map[schedule.AttemptID]float64{}
+	}
+	a.giveWay[at.id] = sched.GiveWay(at.id)
 }

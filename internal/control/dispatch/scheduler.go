@@ -9,6 +9,7 @@ import (
 
 // fleetScheduler is the reconciler's side.
 type fleetScheduler interface {
+	GiveWay(id schedule.AttemptID) float64
 	pilotEvents
 	attemptEvents
 	decisions

@@ -10,13 +10,14 @@ import (
 
 // A Task is what the dispatcher needs of an open task. It is shared, and must not be modified: a new priority makes a new one.
 type Task struct {
-	ID     uint64
-	User   string
-	Group  string     // the user's first, or empty
-	Jobs   uint32     // job numbers are below this; a retry does not use them all
-	Mixed  bool       // some job may fit a pilot that Needs does not
-	Needs  *api.Needs // of jobs that have none of their own
-	Stream bool
+	ID      uint64
+	User    string
+	Group   string     // the user's first, or empty
+	Jobs    uint32     // job numbers are below this; a retry does not use them all
+	Mixed   bool       // some job may fit a pilot that Needs does not
+	Needs   *api.Needs // of jobs that have none of their own
+	Stream  bool
+	Preview bool
 	// StreamsFiles is set if Stream holds only on a pilot with api.FuseTag.
 	StreamsFiles bool
 	Columns      *api.Selection // that its user has named, or nil

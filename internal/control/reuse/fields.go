@@ -31,7 +31,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 	},
 	"Program": {
 		step: "command env outputs stream stream_as slices checkpoint image_path save_signal result entries entries_per_step " +
-			"discard_files stay_up whole_reads sample",
+			"discard_files stay_up whole_reads sample sample_stretches",
 		join:    "merge keep_steps",
 		ignored: "save_every_s columns preview", // without entries_per_step, any ranges that cover a file are as good as any others
 	},

@@ -64,6 +64,7 @@ func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
 	s.runs[j.ID], p.Runs = v, append(p.Runs, v)
 	j.Spots = nil
 	j.Task.Begun++
+	j.Task.Spread.Begin(j)
 	if !p.Gone {
 		g.List(v)
 	}
@@ -167,6 +168,9 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 	if end >= j.End {
 		j.CutFrom = j.End // it can give up nothing, and need not be asked again
 		return
+	}
+	if j.Task.Spread != nil {
+		j.Task.Spread.Long = true
 	}
 	s.stager.UnpinFrom(j, end)
 	j.Length *= float32(j.Part(j.Next, end))

@@ -34,6 +34,9 @@ func (s *Scheduler) OpenTask(t Task) {
 		return
 	}
 	tk := &state.Task{Task: t, Owner: s.state.User(t.User, t.Group)}
+	if t.Preview {
+		tk.Spread = &state.Spread{}
+	}
 	tk.Owner.Tasks++
 	if tk.Owner.Tasks == 1 {
 		s.state.Members[t.Group]++
@@ -152,6 +155,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), state.PiecesTag)
 	}
 	f := g.Feed(t, spec.Needs)
+	t.Spread.Note(spec.ID.Job, spec.Dataset)
 	g.Serial++
 	j := &state.Job{
 		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Inputs: make([]state.Input, len(spec.Inputs)),

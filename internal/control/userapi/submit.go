@@ -308,6 +308,9 @@ func untilDone(ctx context.Context, emit func(*queue.Plan) error) func(*queue.Pl
 
 func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
 	in.BracesAreText = t.lenient()
+	if program := t.info.GetSpec().GetProgram(); program.GetSample() != 0 {
+		program.SampleStretches = split.SampleStretches(in)
+	}
 	t.info.Trial, err = split.Jobs(spec, in, func(plan *queue.Plan) error {
 		if err := cmp.Or(t.seed(plan), t.seconds.pair(plan)); err != nil {
 			return err

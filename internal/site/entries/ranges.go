@@ -15,7 +15,8 @@ type Division struct {
 	PerRun int64
 	// LeftOut is how many more entries the file has, if these are a sample. First then counts only those of the sample.
 	LeftOut int64
-	phase   float64 // from 0 up to 1: where the sample's stretches lie
+	windows int     // the sample's stretches
+	phase   float64 // from 0 up to 1: where they lie
 }
 
 // Ranges is into how many the entries can be cut. With PerRun, it must not be more than Steps.

@@ -5,16 +5,13 @@ import (
 	"encoding/binary"
 )
 
-// windows is how many stretches of a file a sample takes, at even distances. Each costs a run and whole baskets (journal/partial-results.md).
-const windows = 10
-
-// Sample returns the division of only a share of d's entries. The file's name fixes which, and whether their number is
+// Sample returns the division of only a share of d's entries, in so many stretches at even distances. The file's name fixes which, and whether their number is
 // rounded up or down, so that a dataset of small files has the right share too.
-func (d Division) Sample(share float64, name string) Division {
+func (d Division) Sample(share float64, windows int, name string) Division {
 	sum := sha256.Sum256([]byte(name))
 	d.phase = float64(binary.BigEndian.Uint32(sum[:])) / (1 << 32)
 	taken := min(int64(float64(float64(d.Entries)*share)+d.phase), d.Entries) // the conversion keeps processors from fusing the two operations
-	d.Entries, d.LeftOut = taken, d.Entries-taken
+	d.Entries, d.LeftOut, d.windows = taken, d.Entries-taken, min(max(windows, 1), d.Steps)
 	return d
 }
 
@@ -22,7 +19,7 @@ func (d Division) Sample(share float64, name string) Division {
 func (d Division) Range(step, end int) (first, last int64) {
 	var gap int64
 	if d.LeftOut > 0 { // never 0, since programs copy a file's sums of weights with its first entry
-		gap = 1 + int64(float64(d.LeftOut-1)*(float64(step*windows/d.Steps)+d.phase)/windows)
+		gap = 1 + int64(float64(d.LeftOut-1)*(float64(step*d.windows/d.Steps)+d.phase)/float64(d.windows))
 	}
 	return d.First(step) + gap, d.First(end) + gap
 }
@@ -32,5 +29,5 @@ func (d Division) windowEnd(step int) int {
 	if d.LeftOut == 0 {
 		return d.Steps
 	}
-	return int(divideUp(int64(step*windows/d.Steps+1)*int64(d.Steps), windows))
+	return int(divideUp(int64(step*d.windows/d.Steps+1)*int64(d.Steps), int64(d.windows)))
 }

@@ -13,7 +13,8 @@ import (
 func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		all, share := rapid.Int64Range(0, 20_000).Draw(t, "entries"), rapid.Float64Range(0.001, 1).Draw(t, "share")
-		d := Division{Entries: all, Steps: 100, PerRun: rapid.SampledFrom([]int64{0, 0, 200}).Draw(t, "fixed")}.Sample(share, rapid.String().Draw(t, "name"))
+		windows := rapid.IntRange(1, 10).Draw(t, "windows")
+		d := Division{Entries: all, Steps: 100, PerRun: rapid.SampledFrom([]int64{0, 0, 200}).Draw(t, "fixed")}.Sample(share, windows, rapid.String().Draw(t, "name"))
 		take := func(cut func(step int) (limit int, want int64)) (taken []int64) {
 			for step := 0; step < d.Steps; {
 				limit, want := cut(step)
@@ -35,7 +36,7 @@ func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
 		if !slices.Equal(whole, cut) || math.Abs(float64(len(whole))-share*float64(all)) > 1 {
 			t.Fatalf("%d entries whole, and %d cut", len(whole), len(cut))
 		}
-		if early, _ := slices.BinarySearch(whole, all/2); d.PerRun == 0 && math.Abs(float64(2*early-len(whole))) > float64(len(whole))/5+4 {
+		if early, _ := slices.BinarySearch(whole, all/2); d.PerRun == 0 && math.Abs(float64(2*early-len(whole))) > float64(2*len(whole)/windows+4) {
 			t.Fatalf("%d of %d are in the file's first half", early, len(whole))
 		}
 	})
@@ -44,7 +45,7 @@ func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
 func TestASampleOfSmallFilesHasItsShare(t *testing.T) {
 	var taken int64
 	for i := range 10_000 {
-		taken += Division{Entries: 30, Steps: 100}.Sample(0.01, fmt.Sprint(i)).Entries
+		taken += Division{Entries: 30, Steps: 100}.Sample(0.01, 1, fmt.Sprint(i)).Entries
 	}
 	if taken < 2850 || taken > 3150 {
 		t.Errorf("a hundredth of 300,000 entries is %d", taken)

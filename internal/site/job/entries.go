@@ -55,7 +55,7 @@ func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entri
 		return d, fault.Blame("cannot count the entries of %s (--entries): %v", tree, bad)
 	}
 	if share := a.b.GetProgram().GetSample(); share > 0 {
-		d = d.Sample(share, fmt.Sprint(in.GetFile().GetPath(), " ", in.GetFile().GetSize()))
+		d = d.Sample(share, int(a.b.GetProgram().GetSampleStretches()), fmt.Sprint(in.GetFile().GetPath(), " ", in.GetFile().GetSize()))
 	}
 	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {
 		return d, fault.Blame("its %d entries would make more than %d steps: --entries-per-step must be at least %d", d.Entries, steps, (d.Entries-1)/int64(steps)+1)

@@ -12,7 +12,7 @@ import (
 func TestASampleRunsTheSameEntriesAfterAReclaim(t *testing.T) {
 	m := newMachine(t)
 	b := ranged(m, `[ $TESS_TASK$TESS_ATTEMPT${1##*/} != 181b ] || { echo cue >&2; sleep 60; }`)
-	b.Program.Sample = 0.1
+	b.Program.Sample, b.Program.SampleStretches = 0.1, 10
 	first := m.run(b)
 	if strings.Count(first.files["out"], "\n") != 20 || first.GetUsage().GetEntries() != 20 {
 		t.Fatalf("a tenth of 200 entries is %d:\n%s", first.GetUsage().GetEntries(), first.files["out"])

@@ -100,7 +100,7 @@ func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *sta
 			m.Place(j)
 			continue
 		}
-		bind(j, p)
+		bind(m.spread(p, t, j), p)
 	}
 }
 

@@ -18,6 +18,8 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	}
 	if j.Spots[r.Index].Absent > 0 && j.Streamed != r {
 		first, end = j.HeldRun(r)
+	} else {
+		_, first = j.Novelty()
 	}
 	var pool state.Pool
 	for i, other := range m.Regions {

@@ -33,6 +33,7 @@ type Task struct {
 	StreamsOn   string // but only on pilots with this tag, if it is set. Others copy whole files.
 	Saving      Saving // of those of its jobs that save
 	Priority    int    // among its user's tasks, highest first
+	Preview     bool   // its early steps are to be spread over its datasets and files
 	Delivered   bool   // its outputs are copied to a destination, wherever they were committed
 	Submitted   float64
 	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
@@ -49,6 +50,7 @@ type Job struct {
 	Estimate float64 // the user's idea of its run time; 0 is unknown
 	Saves    bool    // a reclaim costs it one save at most
 	Inputs   []Input
+	Dataset  string
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
 	Avoid    []Place // where it failed

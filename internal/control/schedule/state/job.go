@@ -19,6 +19,7 @@ type Task struct {
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
+	Spread   *Spread
 	taskFlows
 	Columns   *Columns // that its jobs read, if that is known
 	streamers streamers
