@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -22,6 +23,14 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 )
+
+// ZerosPath, with a number up to MostZeros, answers a cache's GET with so many zeros. By those it times the way from this server.
+const ZerosPath, MostZeros = "/v1/zeros/", 256 << 10
+
+func zeros(w http.ResponseWriter, r *http.Request) {
+	count, _ := strconv.ParseUint(r.PathValue("count"), 10, 64) // anything else gets none, or the most
+	_, _ = w.Write(make([]byte, min(count, MostZeros)))         // fails only if the caller has gone
+}
 
 // Handle serves a pattern to callers with a good token of the audience and one of the roles.
 // The handler finds the claims with auth.Caller.
@@ -72,6 +81,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
 	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	n.Handle("GET "+ZerosPath+"{count}", http.HandlerFunc(zeros), auth.Data, api.Role_ROLE_CACHE)
 	n.Mux.Handle("GET /debug/pprof/", profiles(pprof.Index))
 	n.Mux.Handle("GET /debug/pprof/profile", profiles(pprof.Profile))
 

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Factor is how many times slower than its peers an outlier is. It is taken back early if they come within half of that.
+	// Factor is how many times slower than its peers an outlier is. To be taken back it must come within half of that.
 	Factor = 4
 	// Looks is how many stretches a window has. Each must be slow, so one stall, or a pause of the observer, condemns nobody.
 	Looks = 4
@@ -124,6 +124,24 @@ func (g *Group) Verdict(name string) Verdict {
 	return Sound
 }
 
+// Bar is the pace of a peer that a slow member fell behind.
+func (g *Group) Bar(name string) Pace {
+	if m := g.members[name]; m != nil {
+		return m.bar
+	}
+	return Pace{}
+}
+
+// Settled reports whether no look is needed until more is noted.
+func (g *Group) Settled() bool {
+	for _, m := range g.members {
+		if m.verdict != Sound || len(m.bad) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // Outliers names the slow members, in order.
 func (g *Group) Outliers() []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(g.members)), func(name string) bool { return g.Verdict(name) != Slow })
@@ -133,22 +151,20 @@ func (m *member) digest(now time.Duration, r Rule) {
 	if m.fresh == (Pace{}) {
 		return
 	}
-	if m.open.Pace == (Pace{}) {
-		m.open.began = now - m.fresh.Busy
-	}
 	if m.fresh.worked() {
 		m.heard = now
 	}
 	m.open.Pace, m.fresh = m.open.Plus(m.fresh), Pace{}
+	m.open.began = now - m.open.Busy
 	// A little under a stretch will do, or a look that comes early would double it.
 	switch full := m.open.Busy >= r.Window/Looks*3/4; {
 	case m.verdict == Slow && (full || m.open.Calls > 0):
-		if m.open.over(r.Floor) && m.open.Behind(m.bar) {
+		if m.open.Over(r.Floor) && m.open.behind(m.bar, Factor/2) {
 			m.until = min(max(m.until, now+sampleLasts*r.Window), m.since+longestRest*r.Window)
 		}
 	case !full:
 		return
-	case m.open.over(r.Floor):
+	case m.open.Over(r.Floor):
 		m.good, m.bad, m.heard = Pace{}, append(m.bad[max(len(m.bad)+1-Looks, 0):], m.open), now
 	default:
 		m.good, m.bad = m.open.Pace, nil

@@ -24,10 +24,21 @@ func (p Pace) Plus(q Pace) Pace {
 	return Pace{p.Busy + q.Busy, p.Waited + q.Waited, p.Calls + q.Calls, p.Bytes + q.Bytes}
 }
 
+// Since returns what a running total has gained on an earlier reading of it, or nothing if it has begun again.
+func (p Pace) Since(q Pace) Pace {
+	if p.Busy < q.Busy || p.Waited < q.Waited || p.Calls < q.Calls || p.Bytes < q.Bytes {
+		return Pace{}
+	}
+	return p.Plus(Pace{-q.Busy, -q.Waited, -q.Calls, -q.Bytes})
+}
+
+// Rate is its bytes in a busy second.
+func (p Pace) Rate() float64 { return float64(p.Bytes) / max(p.Busy, 1).Seconds() }
+
 func (p Pace) worked() bool { return p.Calls > 0 || p.Bytes > 0 }
 
-// over reports whether p took longer than floor for each call and each MiB.
-func (p Pace) over(floor time.Duration) bool {
+// Over reports whether p took longer than floor for each call and each MiB.
+func (p Pace) Over(floor time.Duration) bool {
 	return float64(p.Busy) > float64(floor)*(float64(p.Calls)+float64(p.Bytes)/mib)
 }
 
@@ -46,8 +57,10 @@ func (p Pace) yieldsLess(q Pace, factor float64) bool {
 
 // Behind reports whether p is far slower than q, both in all and for each caller. Neither is enough alone:
 // a server with a crowd keeps each caller waiting, and one with few callers on a shared link yields little.
-func (p Pace) Behind(q Pace) bool {
-	return p.yieldsLess(q, Factor) && float64(p.Waited) > Factor*p.share(q)*float64(q.Waited)
+func (p Pace) Behind(q Pace) bool { return p.behind(q, Factor) }
+
+func (p Pace) behind(q Pace, factor float64) bool {
+	return p.yieldsLess(q, factor) && float64(p.Waited) > factor*p.share(q)*float64(q.Waited)
 }
 
 // A Meter measures the pace of calls that overlap. Its times count from any fixed moment.
