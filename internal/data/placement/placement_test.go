@@ -3,7 +3,6 @@ package placement
 import (
 	"fmt"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -125,13 +124,5 @@ func TestCopiesGoToTheNearestTwoSitesAndStayThere(t *testing.T) {
 	}
 	if seconds := Seconds(d, d.Nodes[3], ""); Among(seconds, d.Nodes[4]) {
 		t.Error("two stores of one regional site let an output commit")
-	}
-}
-
-func TestASlowStoreGoesJustBehindTheOneThatOutranIt(t *testing.T) {
-	outrun := map[string]string{"s0": "s2", "s3": "s1", "s4": "removed"}
-	got := BySpeed(regional().Nodes, func(n *api.Node) string { return outrun[n.GetName()] })
-	if order := strings.Join(names(got), " "); order != "s1 s2 s0 s3 s4 s5 s6" {
-		t.Error(order)
 	}
 }

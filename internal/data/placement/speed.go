@@ -1,10 +1,6 @@
 package placement
 
-import (
-	"slices"
-
-	"example.org/tess/api"
-)
+import "example.org/tess/api"
 
 // Speed is known only by comparison. A sender cannot tell a slow store from its own slow link, except by trying another store at the same moment.
 
@@ -17,14 +13,11 @@ func Lead(from string, store, other *api.Node) float64 {
 	return 2
 }
 
-// BySpeed moves each store behind the one that has outrun it, whose name outrunBy gives.
-func BySpeed(stores []*api.Node, outrunBy func(*api.Node) string) []*api.Node {
-	for i := len(stores) - 2; i >= 0; i-- {
-		slow, name := stores[i], outrunBy(stores[i])
-		if ahead := slices.IndexFunc(stores[i:], func(n *api.Node) bool { return n.GetName() == name }); ahead > 0 {
-			copy(stores[i:], stores[i+1:i+ahead+1])
-			stores[i+ahead] = slow
-		}
+// StandsIn tells whether a store may take what a sender would have given a slow one. It may not if that takes another region's link,
+// or puts a store's second copy at its own site.
+func StandsIn(sender *api.Node) func(slow, other *api.Node) bool {
+	return func(slow, other *api.Node) bool {
+		from := sender.GetRegion()
+		return !other.GetDraining() && site(other) != site(sender) && To(other, from) <= max(To(slow, from), Central)
 	}
-	return stores
 }

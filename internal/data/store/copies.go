@@ -16,6 +16,7 @@ import (
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // copyPath takes a parcel from another store, and answers with a receipt.
@@ -53,7 +54,7 @@ func (s *server) partners(key string) []*api.Node {
 
 // seconds returns the stores that may take the second copy of an upload, best first.
 func (s *server) seconds(key string) []*api.Node {
-	return s.racer.Prefer(placement.Seconds(s.Directory(), s.self(), key), s.patience())
+	return s.peers.Prefer(s.racer.Paces.Prefer(placement.Seconds(s.Directory(), s.self(), key), outlier.Slow, placement.StandsIn(s.self())), s.patience())
 }
 
 // secondCopy returns another store's receipt.

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -27,7 +28,7 @@ func TestAnObjectThatWasDeletedBeforeACrashIsNotReportedLost(t *testing.T) {
 	}
 	g.logTombstone(deleted)
 
-	s := &server{Node: g.stores[0].Node, peers: g.raw, client: g.client}
+	s := &server{racer: storeclient.NewRacer(nil, nil), Node: g.stores[0].Node, peers: g.raw, client: g.client}
 	dir := filepath.Join(s.Dir, "objects")
 	check(t, os.RemoveAll(filepath.Join(dir, "packs")))
 	var err error

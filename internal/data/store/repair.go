@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 const (
@@ -246,7 +247,7 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	if !r.verifies { // a survey may be making up for a loss
 		ctx = context.WithValue(ctx, ownerKey{}, known.owner)
 	}
-	peers, furthest := placement.BySpeed(r.partners(id.Key), r.outrunByNeighbour), placement.Foreign
+	peers, furthest := r.racer.Paces.Prefer(r.partners(id.Key), outlier.Slow, r.standsIn), placement.Foreign
 	for i, peer := range peers {
 		name, distance := peer.GetName(), placement.To(peer, r.Region)
 		if distance > furthest || !r.view.policy.Adds(holders, peer) {
@@ -282,11 +283,8 @@ func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *ent
 	return left
 }
 
-func (r repair) outrunByNeighbour(store *api.Node) string {
-	if by := r.racer.OutrunBy(store); by != "" && r.Directory().Node(by).GetRegion() == store.GetRegion() {
-		return by
-	}
-	return ""
+func (r repair) standsIn(slow, other *api.Node) bool {
+	return slow.GetRegion() == other.GetRegion() && placement.StandsIn(r.self())(slow, other)
 }
 
 // copyTo uses another store's reserve only for a last copy that no store which is away or draining can add to.

@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
-	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers), 10*time.Second
+	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers, s.patience), 10*time.Second
 	s.trees.members, s.tickets.rounds = map[string]member{}, map[string]round{}
 	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
@@ -168,7 +168,7 @@ func (s *server) status() *api.NodeStatus {
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
-	status.Problems = append(status.Problems, s.diskProblems()...)
+	status.Problems, status.FindsSlow = append(status.Problems, s.diskProblems()...), s.racer.Paces.Outliers()
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}

@@ -69,8 +69,13 @@ type Client struct {
 // New returns a client of the directory's stores. client must trust stores and have no timeout.
 func New(client *http.Client, directory func() *api.Directory) *Client {
 	calls := liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)})
-	return &Client{calls: calls, racer: NewRacer(calls), directory: directory}
+	c := &Client{calls: calls, directory: directory}
+	c.racer = NewRacer(calls, c.Patience)
+	return c
 }
+
+// FindsSlow names the stores that it goes around.
+func (c *Client) FindsSlow() []string { return c.racer.Paces.Outliers() }
 
 // HTTP returns a client for other requests to the same stores. A store that fails either is avoided by both.
 func (c *Client) HTTP() *liveness.Client { return c.calls }
@@ -99,7 +104,7 @@ func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node
 	var failing time.Time
 	for round := 0; ; round++ {
 		patience := c.Patience()
-		stores := c.racer.Prefer(order(c.directory()), patience)
+		stores := c.calls.Prefer(order(c.directory()), patience)
 		var failures []error
 		var refused, missing int
 		for i, s := range stores {

@@ -10,12 +10,14 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // An object up to this size is verified in memory.
@@ -112,6 +114,7 @@ func (c *Client) Stream(ctx context.Context, capability string, stored *api.Stor
 		if out.last != nil {
 			return fmt.Errorf("%w the rest of a file whose transfer failed", parcel.ErrLocal)
 		}
+		s.bound.Store(true)
 		if f, ok := m.File(name); ok {
 			return f.Copy(out, s.reader(f)(f.Offset))
 		}
@@ -177,7 +180,8 @@ func isEmpty(root *os.Root) bool {
 // A stream is one store's copy of a parcel. A request that is known to be long is striped.
 type stream struct {
 	parcel.Stream
-	asked, ahead int64 // the bytes that were expected of the present request, and are of the next
+	asked, ahead int64       // the bytes that were expected of the present request, and are of the next
+	bound        atomic.Bool // its reader could not go on at another store
 }
 
 // reader returns what reads some files, from any offset on. It gives up a request made for little, such as the manifest, if much is left.
@@ -202,15 +206,30 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 	query := Query(stored.GetObject(), hash)
 	var m *parcel.Manifest
 	var furthest int64
-	order := func(d *api.Directory) []*api.Node {
-		return placement.Sources(d, c.Region, stored.GetRegions(), stored.GetObject())
+	holds := func(_, store *api.Node) bool { return placement.Likely(store, stored.GetRegions()) }
+	order := func(d *api.Directory) []*api.Node { // a doubt is settled by reading from another store
+		return c.racer.Paces.Prefer(placement.Sources(d, c.Region, stored.GetRegions(), stored.GetObject()), outlier.Doubted, holds)
 	}
+	var moved bool // only once, since the slow store may have the only copy
 	err := c.try(ctx, order, func(t *try) (err error) {
 		req := liveness.Request{Method: http.MethodGet, Address: t.store.GetAddress(), Name: t.store.GetName(), Path: ObjectPath + query, Token: capability}
 		stream := &stream{ahead: first}
+		stream.bound.Store(moved)
+		timed, timing := c.racer.Paces.Time(ctx, t.store.GetName(), int(placement.To(t.store, c.Region)), func(outlier.Verdict) bool {
+			return !stream.bound.Load() && slices.ContainsFunc(t.later, func(n *api.Node) bool {
+				return holds(nil, n) && c.racer.Paces.Verdict(n.GetName()) == outlier.Sound && !c.calls.Avoided(n.GetAddress())
+			})
+		})
+		defer func() {
+			err = timing.End(err)
+			moved = moved || errors.Is(err, liveness.ErrSlow)
+		}()
 		stream.Open = func(offset int64) (io.ReadCloser, error) {
 			req.From, stream.asked = offset, stream.ahead
-			return c.calls.Call(stripe.Expect(ctx, stream.asked), req, t.patience)
+			timing.Resume()
+			defer timing.Pause(0)
+			body, err := c.calls.Call(stripe.Expect(timed, stream.asked), req, t.patience)
+			return timedBody{body, timing}, err
 		}
 		defer stream.Close()
 		if m == nil {
@@ -231,4 +250,16 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 		return nil, fmt.Errorf("fetch %s: %w", stored.GetObject(), err)
 	}
 	return m, nil
+}
+
+type timedBody struct {
+	io.ReadCloser
+	timing *liveness.Timing
+}
+
+func (b timedBody) Read(p []byte) (int, error) {
+	b.timing.Resume()
+	n, err := b.ReadCloser.Read(p)
+	b.timing.Pause(int64(n))
+	return n, err
 }

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // A transfer is late either because its store is slow or because the sender's link is, and on a slow link a second
@@ -25,6 +26,7 @@ const (
 	MostSample  = 8 << 20
 	leastSample = 16 << 10
 	sampleShare = 32
+	restSample  = 256 << 10
 
 	// A measurement stands for so many times as long as it took.
 	lasts = 8
@@ -44,55 +46,82 @@ type Transfer struct {
 // LateAfter is how long a transfer between two stores may take before its sender looks for a faster one. An upload, which has such a transfer in it, gets twice that.
 func LateAfter(patience time.Duration) time.Duration { return max(patience/3, time.Second) }
 
-// A Racer sends late transfers to a second store, and remembers which won. It is safe for concurrent use.
+// A Racer sends late transfers to a second store. It is safe for concurrent use.
 type Racer struct {
+	// Paces has the stores that have lost a race, or are slow to be read from.
+	Paces    *liveness.Judge
 	calls    *liveness.Client
 	sampling chan struct{} // one at a time
 
-	mu     sync.Mutex
-	outrun map[string]defeat // by the slower store's name
+	mu        sync.Mutex
+	resampled map[string]time.Time // by name
 	// usual is the seconds for each byte of the last late transfer that no other store did better.
 	usual      float64
 	usualUntil time.Time
 }
 
-type defeat struct {
-	by    string
-	until time.Time
-}
-
 // NewRacer returns a racer that calls through calls.
-func NewRacer(calls *liveness.Client) *Racer {
-	return &Racer{calls: calls, sampling: make(chan struct{}, 1), outrun: map[string]defeat{}}
+func NewRacer(calls *liveness.Client, patience func() time.Duration) *Racer {
+	rule := func() outlier.Rule { return outlier.Rule{Window: patience(), Floor: liveness.TransferFloor} }
+	return &Racer{Paces: liveness.NewJudge(rule), calls: calls, sampling: make(chan struct{}, 1), resampled: map[string]time.Time{}}
 }
 
-// Prefer puts the stores that have been outrun behind the faster ones, and those that have failed last.
-func (r *Racer) Prefer(stores []*api.Node, patience time.Duration) []*api.Node {
-	return r.calls.Prefer(placement.BySpeed(stores, r.OutrunBy), patience)
-}
-
-// OutrunBy names the store that has lately taken a parcel sooner than this one, if any has.
-func (r *Racer) OutrunBy(store *api.Node) string {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if d, ok := r.outrun[store.GetName()]; ok && time.Now().Before(d.until) {
-		return d.by
-	}
-	return ""
-}
+func (r *Racer) slow(store *api.Node) bool { return r.Paces.Verdict(store.GetName()) == outlier.Slow }
 
 // Race sends to a store and, if that is late, also to a faster one of the others. It returns the first success, or the first store's error.
 func (r *Racer) Race(ctx context.Context, t Transfer, store *api.Node, others []*api.Node) ([]byte, error) {
+	for _, other := range others {
+		if r.slow(other) && r.resampleDue(other, t.Patience) {
+			go r.resample(t, other)
+		}
+	}
 	return (&race{Racer: r, Transfer: t, store: store, progress: newProgress()}).run(ctx, others)
+}
+
+func (t Transfer) rank(store *api.Node) int { return int(placement.To(store, t.From)) }
+
+func (r *Racer) resampleDue(store *api.Node, every time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.resampled[store.GetName()]) < every {
+		return false
+	}
+	r.resampled[store.GetName()] = time.Now()
+	return true
+}
+
+// resample keeps a slow store at rest for as long as it stays so, with no upload to pay for finding out.
+func (r *Racer) resample(t Transfer, store *api.Node) {
+	ctx, cancel := context.WithTimeout(context.Background(), t.Patience)
+	defer cancel()
+	size := min(t.Size, restSample)
+	if took, err := r.sample(ctx, t, store, size); err == nil {
+		r.Paces.Note(store.GetName(), t.rank(store), outlier.Of(took, size))
+	} else if ctx.Err() != nil {
+		r.Paces.Note(store.GetName(), t.rank(store), outlier.Pace{Busy: t.Patience, Waited: t.Patience})
+	}
+}
+
+// sample times a store on so many bytes.
+func (r *Racer) sample(ctx context.Context, t Transfer, store *api.Node, size int64) (time.Duration, error) {
+	var began atomic.Pointer[time.Time] // a handshake would not be repeated for the rest
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { began.CompareAndSwap(nil, new(time.Now())) }})
+	_, err := r.calls.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: store.GetAddress(), Name: store.GetName(), Path: SamplePath,
+		Token: t.Token, Body: io.NopCloser(bytes.NewReader(make([]byte, size))), Size: size}, t.Patience)
+	if err != nil {
+		return 0, err
+	}
+	return time.Since(*began.Load()), nil
 }
 
 // A race is a transfer to one store, and the search for a faster.
 type race struct {
 	*Racer
 	Transfer
-	store    *api.Node
-	progress *Progress
-	sampled  bool
+	store     *api.Node
+	progress  *Progress
+	sampled   bool
+	rivalTook time.Duration
 }
 
 func (r *race) run(ctx context.Context, others []*api.Node) ([]byte, error) {
@@ -103,17 +132,20 @@ func (r *race) run(ctx context.Context, others []*api.Node) ([]byte, error) {
 	var winner *api.Node
 	var won []byte
 	over := make(chan struct{})
-	late := time.AfterFunc(r.LateAfter, func() {
+	late := time.AfterFunc(r.LateAfter/4, func() {
 		defer close(over)
 		if winner, won = r.challenge(ctx, looking, placement.Staying(others)); winner != nil {
 			end()
 		}
 	})
+	_, timing := r.Paces.Time(ctx, r.store.GetName(), r.rank(r.store), nil)
+	r.progress.timing = timing
+	timing.Resume()
 	answer, err := r.Send(ctx, r.store, r.progress)
-	if late.Stop() {
+	if _ = timing.End(err); late.Stop() {
 		return answer, err
 	}
-	_, took := r.progress.state()
+	read, took := r.progress.state()
 	if stopLooking(); err == nil {
 		end()
 	}
@@ -122,8 +154,8 @@ func (r *race) run(ctx context.Context, others []*api.Node) ([]byte, error) {
 	defer r.mu.Unlock()
 	switch {
 	case err != nil && winner != nil:
-		r.outrun[r.store.GetName()] = defeat{winner.GetName(), time.Now().Add(lasts * took)}
-		delete(r.outrun, winner.GetName())
+		r.Paces.Acquit(winner.GetName())
+		r.Paces.Condemn(r.store.GetName(), r.rank(r.store), outlier.Pace{Busy: took, Waited: took, Bytes: read}, outlier.Of(r.rivalTook, r.Size))
 		return won, nil
 	case err == nil && r.sampled:
 		r.usual, r.usualUntil = took.Seconds()/float64(r.Size), time.Now().Add(lasts*took)
@@ -152,14 +184,14 @@ func (r *race) challenge(ctx, looking context.Context, others []*api.Node) (winn
 	return nil, nil
 }
 
-// awaitLate reports whether the transfer has come to take so long, and twice as long as is usual.
+// awaitLate reports whether the transfer has come to take so long, and twice as long as is usual. One to a slow store is late from the start.
 func (r *race) awaitLate(ctx context.Context, due time.Duration) bool {
 	for ctx.Err() == nil {
 		_, took := r.progress.state()
 		r.mu.Lock()
 		usual := time.Now().Before(r.usualUntil) && took.Seconds() < 2*r.usual*float64(r.Size)
 		r.mu.Unlock()
-		if took >= due && (!usual || r.OutrunBy(r.store) != "") {
+		if slow := r.slow(r.store); took >= due && (!usual || slow) || slow && due == r.LateAfter {
 			return true
 		}
 		select {
@@ -178,20 +210,17 @@ func (r *race) faster(ctx context.Context, other *api.Node) (bool, error) {
 	case <-ctx.Done():
 		return false, ctx.Err()
 	}
-	if r.OutrunBy(r.store) == other.GetName() {
+	if r.slow(r.store) && !r.slow(other) && placement.To(other, r.From) <= placement.To(r.store, r.From) {
 		return true, nil
 	}
 	r.sampled = true
 	size := min(max(r.Size/sampleShare, leastSample), MostSample, r.Size)
 	readBefore, tookBefore := r.progress.state()
-	var began atomic.Pointer[time.Time] // a handshake would not be repeated for the rest
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { began.CompareAndSwap(nil, new(time.Now())) }})
-	_, err := r.calls.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: other.GetAddress(), Name: other.GetName(), Path: SamplePath,
-		Token: r.Token, Body: io.NopCloser(bytes.NewReader(make([]byte, size))), Size: size}, r.Patience)
+	sampled, err := r.sample(ctx, r.Transfer, other, size)
 	if err != nil {
 		return false, err
 	}
-	sampled, lead := time.Since(*began.Load()), placement.Lead(r.From, r.store, other)
+	lead := placement.Lead(r.From, r.store, other)
 	needs := sampled.Seconds() * float64(r.Size) / float64(size)
 	read, took := r.progress.state()
 	if took-tookBefore < sampled/2 || float64(read-readBefore)*lead >= float64(size) {
@@ -228,6 +257,7 @@ func (r *race) rival(ctx context.Context, other *api.Node, others []*api.Node) (
 			}
 		}
 	}()
+	defer func() { _, r.rivalTook = second.progress.state() }()
 	return second.run(ctx, others)
 }
 
@@ -238,6 +268,7 @@ type Progress struct {
 	took    time.Duration
 	since   time.Time // the end of the last read
 	reading bool
+	timing  *liveness.Timing // set before the transfer starts
 }
 
 func newProgress() *Progress { return &Progress{since: time.Now()} }
@@ -263,7 +294,9 @@ func (p *Progress) Aside(wait func()) {
 	p.mu.Lock()
 	p.took, p.reading = p.took+time.Since(p.since), true
 	p.mu.Unlock()
+	p.timing.Pause(0)
 	wait()
+	p.timing.Resume()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.since, p.reading = time.Now(), false
@@ -283,7 +316,10 @@ type progressReader struct {
 }
 
 func (r progressReader) Read(b []byte) (n int, err error) {
-	r.Aside(func() { n, err = r.ReadCloser.Read(b) })
+	r.Aside(func() {
+		n, err = r.ReadCloser.Read(b)
+		r.timing.Pause(int64(n))
+	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.read += int64(n)

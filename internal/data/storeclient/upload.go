@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 const (
@@ -62,7 +63,9 @@ func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.P
 
 func (u *upload) run(ctx context.Context) (*api.Stored, error) {
 	stored := &api.Stored{}
-	order := func(d *api.Directory) []*api.Node { return placement.Order(d, u.near, u.object) }
+	order := func(d *api.Directory) []*api.Node {
+		return u.racer.Paces.Prefer(placement.Order(d, u.near, u.object), outlier.Slow, placement.StandsIn(&api.Node{Region: u.near}))
+	}
 	err := u.try(ctx, order, func(t *try) error {
 		over := u.turn(ctx, placement.To(t.store, u.Region))
 		answer, err := u.racer.Race(ctx, Transfer{

@@ -10,13 +10,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
-// A disk is slow if its probe takes slowFactor times as long as the best one's, and longer than leastSlow.
-const (
-	slowFactor = 10
-	leastSlow  = 250 * time.Millisecond
-)
+// Disks are judged by their probes, which sync.
+const probeWindow, probeFloor = 2 * time.Second, 250 * time.Millisecond
 
 // ErrWrongDisk marks a folder that no wait would make this store's.
 var ErrWrongDisk = errors.New("cannot use the disk")
@@ -29,6 +29,7 @@ type Set struct {
 	disks    []*disk
 	roll     atomic.Pointer[roll]
 	arriving atomic.Int64
+	paces    *liveness.Judge
 
 	mu      sync.Mutex
 	writing map[string]*writing // by key
@@ -52,12 +53,11 @@ type disk struct {
 	store atomic.Pointer[Store]               // nil until it is open
 	lock  io.Closer                           // set before store
 
-	busy       sync.Mutex  // opening or probing
-	tried      atomic.Bool // it is out of service, and a probe is under way
-	free       atomic.Int64
-	tombstone  atomic.Uint64
-	probeTook  atomic.Int64
-	probeBegan atomic.Pointer[time.Time]
+	busy      sync.Mutex  // opening or probing
+	tried     atomic.Bool // it is out of service, and a probe is under way
+	free      atomic.Int64
+	tombstone atomic.Uint64
+	paces     *liveness.Judge // the Set's
 
 	mu      sync.Mutex
 	broken  error // why it is not open, or cannot go on until the process starts again
@@ -70,6 +70,7 @@ type disk struct {
 // OpenSet adds further disks to a store's own folder. claim locks the folder above a Config.Dir. A disk that cannot be opened, or not within patience, joins when it can.
 func OpenSet(own *Store, further []Config, claim func(dir string) (io.Closer, error), patience time.Duration) (*Set, error) {
 	s := &Set{disks: []*disk{{Config: own.cfg}}, writing: map[string]*writing{}}
+	s.paces = liveness.NewJudge(func() outlier.Rule { return outlier.Rule{Window: probeWindow, Floor: probeFloor} })
 	s.disks[0].store.Store(own)
 	s.roll.Store(&roll{serving: slices.Clone(s.disks)})
 	for _, cfg := range further {
@@ -78,6 +79,7 @@ func OpenSet(own *Store, further []Config, claim func(dir string) (io.Closer, er
 	opened := make(chan error, len(s.disks))
 	for _, d := range s.disks {
 		d.answering, d.giveUp = context.WithCancelCause(context.Background()) //nolint:fatcontext // One for each.
+		d.paces = s.paces
 		go func() { opened <- d.probe() }()
 	}
 	late, cancel := context.WithTimeout(context.Background(), patience)
@@ -135,21 +137,9 @@ func (d *disk) probe() error {
 		}
 	}
 	d.measure()
-	began := time.Now()
-	d.probeBegan.Store(&began)
-	defer d.probeBegan.Store(nil)
-	err := d.store.Load().Probe()
-	d.probeTook.Store(int64(time.Since(began)))
-	return err
-}
-
-// lag is how long the disk's last probe took, or its present one has so far.
-func (d *disk) lag() time.Duration {
-	lag := time.Duration(d.probeTook.Load())
-	if began := d.probeBegan.Load(); began != nil {
-		lag = max(lag, time.Since(*began))
-	}
-	return lag
+	_, timing := d.paces.Time(context.Background(), d.Dir, 0, nil)
+	timing.Resume()
+	return timing.End(d.store.Load().Probe())
 }
 
 func (d *disk) measure() {

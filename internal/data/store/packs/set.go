@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // Disks is what a store asks of its one disk, a Store, or of several, a Set. The methods are described at Store.
@@ -118,8 +119,7 @@ func (s *Set) roomiest(key string, size int64, mode Mode) *disk {
 		return nil
 	}
 	roomy = content.Rendezvous(content.Key(key), roomy, func(d *disk) (string, int64) { return d.Dir, room(d) })
-	best := slices.MinFunc(roomy, func(a, b *disk) int { return cmp.Compare(a.lag(), b.lag()) }).lag()
-	return roomy[max(0, slices.IndexFunc(roomy, func(d *disk) bool { return d.lag() <= max(slowFactor*best, leastSlow) }))]
+	return roomy[max(0, slices.IndexFunc(roomy, func(d *disk) bool { return s.paces.Verdict(d.Dir) != outlier.Slow }))]
 }
 
 // Sample implements Disks.
