@@ -7,4 +7,4 @@
 **Test.** `TestASaveThatNoCacheTakesGoesToTheStoresUntilItsJobEnds`.
 **Cost.** Such saves cross the link twice at every interval, outside the 3% for spare copies. Not measured.
 **Later.** A job whose save was over a twentieth of every store stayed on its reclaimable machine, and only `tess why TASK.JOB` said so. If it would be kept to steady machines as one that cannot save, it is now stopped at that first save and waits for one. `status` and `why TASK` count such jobs (`TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo`). That costs it one interval, and the wait.
-**Open.** Where no steady machine fits, a reclaim still costs such a job everything (`known-issues/803-save-larger-than-stores.py`). No share of finite disks holds every save: a larger one only moves the limit, and takes the room from outputs, which cannot be made again. The only other course is to fail a job that may well finish.
+**Last.** Such a save now borrows from a store's free room, beside the other saves' share (`TestAnOutsizeSaveBorrowsSpareRoomAndLeavesOthersTheirs`). On an empty store that moves the limit from 5% to 22%. Outputs keep half of what was free, and a save that was kept is not dropped for them. The case resumes at the tick that it had reached.

@@ -27,6 +27,12 @@ func (space Space) Reserve(int64) error {
 	return nil
 }
 
+// spare is half of what new outputs could take before that tenth.
+func (space Space) spare() int64 {
+	used, free := space()
+	return (free - (used+free)/10) / 2
+}
+
 // Release has nothing to give back, since the space is measured.
 func (Space) Release(int64) {}
 
@@ -38,11 +44,12 @@ type OffsiteServer struct {
 }
 
 // NewOffsiteServer mounts the service on n. Copies take at most a hundredth of the store's space, in dir.
-// Beside it, saves that no cache keeps take a tenth, and such parts a twentieth.
+// Beside it, saves that no cache keeps take a tenth, and such parts a twentieth. A save that is too large for that borrows spare room.
 func NewOffsiteServer(n *node.Node, dir string, space Space) *OffsiteServer {
 	used, free := space()
 	s := &OffsiteServer{copies: newSaveDir(dir, (used+free)/100, space)}
 	s.service = newService(n, api.Role_ROLE_STORE, dir+"-kept", (used+free)/10, space, s.copies)
+	s.saveDir.spare = space.spare
 	n.Handle("POST "+batchPath, http.HandlerFunc(s.receive), auth.Data, api.Role_ROLE_CACHE)
 	return s
 }

@@ -63,6 +63,8 @@ type saveDir struct {
 	dir   string
 	limit int64
 	room  Room
+	// spare, if set, is what saves of over half the limit may take together, beside it.
+	spare func() int64
 	// keepsLast keeps a job's last save from giving way before it has been handed over.
 	keepsLast bool
 	crowded   atomic.Bool // a save has been refused for want of room
@@ -74,6 +76,7 @@ type saveDir struct {
 	outdone list.List        // the others, which are only to fall back on
 	wanted  int64            // room for want of which saves were refused
 	used    int64            // with the saves that are still arriving
+	outsize int64            // the same, for those in the spare room
 }
 
 func newSaveDir(dir string, limit int64, room Room) *saveDir {
@@ -119,7 +122,7 @@ func (v *saveDir) scan(began time.Time) error {
 			s.reserved = s.size
 		}
 		v.mu.Lock()
-		v.used += s.size
+		v.count(s.size, +1)
 		v.add(s)
 		v.mu.Unlock()
 	}
@@ -176,7 +179,7 @@ func (v *saveDir) keep(file string, s *saved) error {
 // reserve makes room for a save of job j and a margin. The job's own last save stays, in case this one fails.
 func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	if size > v.limit/2 {
-		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, v.limit/2)
+		return v.reserveOutsize(j, size)
 	}
 	v.mu.Lock()
 	full := func() bool { return v.used+size+margin > v.limit || len(v.jobs) >= mostJobs && v.jobs[j] == nil }
@@ -196,7 +199,7 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	giveWay(&v.last, func(s *saved) bool { return !v.keepsLast && !s.at.After(stale) })
 	fits := !full()
 	if fits {
-		v.used += size
+		v.count(size, +1)
 	} else if v.keepsLast {
 		v.wanted = min(max(v.wanted+size, v.used+size+margin-v.limit), v.limit)
 	}
@@ -209,16 +212,47 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	if err != nil {
 		v.crowded.Store(true)
 		v.mu.Lock()
-		v.used -= size
+		v.count(size, -1)
 		v.mu.Unlock()
 	}
 	return err
 }
 
+// reserveOutsize leaves a job's first save room for the one that will replace it.
+func (v *saveDir) reserveOutsize(j job, size int64) error {
+	var most int64
+	if v.spare != nil {
+		most = v.spare()
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for len(v.jobs[j]) > 1 && v.outsize+size > most && size <= most {
+		v.remove(v.jobs[j][0])
+	}
+	if most -= v.outsize; v.jobs[j] == nil {
+		most /= 2
+	}
+	if size > most {
+		v.crowded.CompareAndSwap(false, v.outsize > 0) // some may be of jobs that have ended
+		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, max(most, v.limit/2))
+	}
+	v.count(size, +1)
+	return nil
+}
+
+// count needs v.mu.
+func (v *saveDir) count(size, sign int64) {
+	if v.spare != nil && size > v.limit/2 {
+		v.outsize += sign * size
+	} else {
+		v.used += sign * size
+	}
+}
+
 func (v *saveDir) release(size int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.used -= size
+	v.count(size, -1)
 	v.room.Release(size)
 }
 
@@ -228,7 +262,7 @@ func (v *saveDir) add(s *saved) {
 	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
 	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
 		old := all[i]
-		v.used -= old.size
+		v.count(old.size, -1)
 		v.room.Release(old.reserved)
 		old.size, old.reserved, old.unproved = s.size, s.reserved, false
 		return
@@ -274,7 +308,7 @@ func (v *saveDir) remove(s *saved) {
 	if len(v.jobs[s.job]) == 0 {
 		delete(v.jobs, s.job)
 	}
-	v.used -= s.size
+	v.count(s.size, -1)
 	v.room.Release(s.reserved)
 }
 
@@ -323,5 +357,5 @@ func (v *saveDir) expire(before time.Time) {
 func (v *saveDir) usedBytes() int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	return v.used
+	return v.used + v.outsize
 }

@@ -1,0 +1,31 @@
+package checkpoint
+
+import (
+	"errors"
+	"testing"
+
+	"example.org/tess/internal/data/parcel/parceltest"
+)
+
+func TestAnOutsizeSaveBorrowsSpareRoomAndLeavesOthersTheirs(t *testing.T) {
+	used := int64(0)
+	space := Space(func() (int64, int64) { return used, 10*limit - used })
+	v, outsize := newSaveDir(t.TempDir(), limit, space), parceltest.Files{"state": make([]byte, 2*limit)}
+	v.spare, v.keepsLast = space.spare, true
+	for serial := range uint64(3) {
+		if err := errors.Join(keep(t, v, 0, serial, outsize), keep(t, v, 1, serial, state(attempt(1, 1), serial))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := keep(t, v, 2, 0, outsize); !errors.Is(err, errPastLimit) {
+		t.Errorf("one that would leave the first no room for its next: %v", err)
+	}
+	used = 5 * limit
+	if err := keep(t, v, 0, 3, outsize); !errors.Is(err, errPastLimit) || len(v.versions(job{task: 1})) != 1 {
+		t.Errorf("once outputs have taken the room: %v, and %v are kept", err, v.versions(job{task: 1}))
+	}
+	v.discard(job{task: 1}, 1)
+	if v.discard(job{task: 1, job: 1}, 1); v.usedBytes() != 0 {
+		t.Errorf("%d bytes are left", v.usedBytes())
+	}
+}
