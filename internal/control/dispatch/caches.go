@@ -67,6 +67,9 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	token := s.cfg.Node.Keys.SignOldest(auth.Relay, &api.Claims{Role: api.Role_ROLE_CACHE, Id: caller.GetId(), Name: caller.GetName(), Region: caller.GetRegion()})
 	resp, err := ask(ctx, s, func(r *reconciler) *api.TellResponse {
 		c := r.caches.cache(caller)
+		if req.GetAside() {
+			return &api.TellResponse{Replaced: r.caches.replace(c, req)}
+		}
 		if !r.caches.tell(c, req) {
 			return &api.TellResponse{NeedSnapshot: true}
 		}
@@ -175,10 +178,26 @@ func (cs *caches) sweep() {
 	for name, c := range cs.byName {
 		gone := cs.dir.Node(name) == nil
 		if !c.down && (gone || cs.now > max(c.heard+cacheLeases*cs.lease(), cs.graceUntil)) {
-			c.down, c.rate = true, 0
-			cs.sched.RemoveCache(name)
+			cs.drop(c)
 		}
 	}
+}
+
+func (cs *caches) drop(c *cache) {
+	c.down, c.rate = true, 0
+	cs.sched.RemoveCache(c.name)
+}
+
+// replace drops a cache that has stepped aside, if another of its region still reports.
+func (cs *caches) replace(c *cache, req *api.TellRequest) bool {
+	standsIn := func(n *api.Node) bool {
+		other := cs.byName[n.GetName()]
+		return other != nil && other != c && !other.down && cs.now < other.heard+cs.lease()/2
+	}
+	if !c.down && c.incarnation == req.GetIncarnation() && c.seq == req.GetSeq() && slices.ContainsFunc(cs.dir.Servers(api.Role_ROLE_CACHE, c.region), standsIn) {
+		cs.drop(c)
+	}
+	return c.down
 }
 
 // Owner implements schedule.Source.

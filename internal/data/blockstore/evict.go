@@ -150,8 +150,10 @@ const (
 	Modest Need = iota
 	// Patient leaves alone what is pinned or open.
 	Patient
-	// Urgent also takes the unpinned segments that open files have been read past, so that a file
-	// which is larger than the store passes through in the place of its own blocks.
+	// Early is for a reader's blocks before it needs them. It also takes the unpinned segments that open files have been
+	// read past, so that a file which is larger than the store passes through in the place of its own blocks.
+	Early
+	// Urgent also takes, if nothing else will do, those that the reader has yet to come to.
 	Urgent
 	// Passing evicts nothing. Its blocks are held in memory, for as long as it has room for them.
 	Passing
@@ -184,6 +186,18 @@ func (s *Store) makeRoom(bytes int64, need Need) error {
 	return ErrNoRoom
 }
 
+// A placing is the run that room is being made for. Evicting its own file's oldest segments would take
+// just those that the next reader needs first, so that a file a little too large would cost all its bytes each time.
+type placing struct {
+	file       *file
+	first, end int64 // its reader has yet to read these
+	inMemory   bool  // unused memory could take the run
+}
+
+func (p placing) spares(seg *segment) bool {
+	return seg.file == p.file && (p.inMemory || p.first < seg.first() && seg.first() < p.end)
+}
+
 // chooseVictims condemns segments until the rest fit in limit.
 func (s *Store) chooseVictims(limit int64, need Need) {
 	ranks := [...]api.Rank{
@@ -192,7 +206,12 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	}
 	unwanted, unpinned := ranks[:3], ranks[:5]
 	free := func(seg *segment) bool { return s.retained[seg.file.id].IsZero() }
-	idle := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Urgent && seg.served) && free(seg) }
+	unused := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Early && seg.served) && free(seg) }
+	spared := false
+	idle := func(seg *segment) bool {
+		spared = spared || unused(seg) && s.placing.spares(seg)
+		return unused(seg) && !s.placing.spares(seg)
+	}
 	take := func(ranks []api.Rank, may func(*segment) bool) {
 		for seg := range s.candidates(ranks) {
 			if s.used-s.leaving <= limit {
@@ -205,7 +224,13 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	if need == Modest {
 		unpinned = ranks[:4]
 	}
-	take(unpinned, idle)
+	for i := range unpinned {
+		if take(unpinned[i:i+1], idle); spared && (need == Early || s.placing.inMemory) {
+			break // no file of a higher rank pays for what is spared
+		} else if spared {
+			take(unpinned[i:i+1], unused)
+		}
+	}
 	if need >= saving {
 		take(ranks[:], free)
 	}

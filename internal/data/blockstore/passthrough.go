@@ -55,6 +55,8 @@ func (p *passthrough) find(f *file, block int64) *passingRecord {
 	return p.records[passingBlock{f, block}]
 }
 
+func (p *passthrough) unused() int64 { return p.limit - p.coming - int64(len(p.records)) }
+
 // shed drops the oldest blocks that no reader is waiting to take, until no more than keep are left.
 func (s *Store) shed(keep int64) {
 	p, now := &s.passthrough, time.Now()

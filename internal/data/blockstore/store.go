@@ -78,6 +78,7 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
+	placing     placing
 	passthrough passthrough
 	reserving
 	asking

@@ -44,11 +44,7 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 		return nil, ErrReplaced
 	}
 	if need == Passing {
-		if !s.admit(count) {
-			return nil, ErrNoRoom
-		}
-		f.passing++
-		return &Writer{store: s, file: f, count: count}, nil
+		return s.placeInMemory(f, count)
 	}
 	seg := f.segments[first/s.segmentBlocks]
 	if seg == nil {
@@ -75,12 +71,25 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 		from, to := seg.span(seg.first()+at, n, place)
 		w.from, w.to, at = min(w.from, from), max(w.to, to), at+n
 	}
+	inMemory := need >= Early && s.passthrough.unused() >= count
+	s.placing = placing{f, first, h.intended, inMemory}
+	defer func() { s.placing = placing{} }()
 	if err := s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.size(), need); err != nil {
-		w.release()
+		if w.release(); inMemory && !errors.Is(err, ErrEvicting) && slices.ContainsFunc(f.segments, func(seg *segment) bool { return seg != nil && seg.served }) {
+			return s.placeInMemory(f, count)
+		}
 		return nil, err
 	}
 	s.setLayout(seg, grown)
 	return w, nil
+}
+
+func (s *Store) placeInMemory(f *file, count int64) (*Writer, error) {
+	if !s.admit(count) {
+		return nil, ErrNoRoom
+	}
+	f.passing++
+	return &Writer{store: s, file: f, count: count}, nil
 }
 
 func (s *Store) newSegment(f *file, first int64, nonce uint64) *segment {

@@ -29,7 +29,9 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // Cache serves blocks on a node.
@@ -60,13 +62,11 @@ type Cache struct {
 	stop    context.CancelFunc
 	filling sync.WaitGroup
 	fitness *fitness
-	// suspects are the servers, by name, that failed a run which no other could supply.
-	suspects sync.Map
-	// vouched has those of them that a peer has said it reaches, since the last look.
-	vouched sync.Map
-	// recalled says that a peer needs this cache back, though it is cut off.
-	recalled atomic.Bool
-	bound    *boundFiles
+	ways    ways
+	// answers and callers have the peers' notes, from this cache's probes and from theirs.
+	answers, callers notes
+	standing         standing
+	bound            *boundFiles
 	// passed is when a run was last sent through memory; nil if none has been.
 	passed atomic.Pointer[time.Time]
 	passes passes
@@ -146,24 +146,27 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	room.Withhold(progressLimit(saves.Size))
 	c.accessLog, c.incarnation, c.peers = accessLog, rand.Uint64()|1, sealed.NewClient(n.Dialer, api.Role_ROLE_CACHE)
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)
-	c.members.asked = func(address, server string) { go c.vouch(address, server) }
-	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
-	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
+	c.members.writeNote, c.members.readNote = c.writeNote, c.readNote
+	for _, s := range []*notes{&c.answers, &c.callers} {
+		s.byName, s.lasts = map[string]note{}, func() time.Duration { return max(c.patience(), minProbeWait) }
+	}
+	c.standing.fetches = liveness.NewJudge(func() outlier.Rule { return liveness.MoveRule(n.Directory().Lease()) })
+	c.origins, c.stores = c.newUpstream(api.Role_ROLE_ORIGIN), c.newUpstream(api.Role_ROLE_STORE)
+	c.lenders = c.newUpstream(api.Role_ROLE_CACHE)
 	c.inbound, c.outbound = newPacer(n, c.members, inboundPath), newPacer(n, c.members, outboundPath)
 	c.stager, c.bound = newStager(c), loadBoundFiles(n, c.Blocks)
 	c.loadCounters()
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle(content.Route, content.Handler(c.lend), auth.Data, api.Role_ROLE_CACHE)
-	n.Handle("POST "+membersPath, http.HandlerFunc(c.serveProbe), auth.Data, api.Role_ROLE_CACHE)
-	n.Handle("GET "+reachPath+"{server}", http.HandlerFunc(c.serveReach), auth.Data, api.Role_ROLE_CACHE)
-	n.Handle("GET "+vouchPath+"{server}", http.HandlerFunc(c.serveVouch), auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("GET "+detourPath+"{server}", http.HandlerFunc(c.serveDetour), auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
 
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchSources, c.watchIsolation, c.Blocks.Run, c.measure)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchWays, c.sampleSuppliers, c.watchStanding, c.watchWayIn, c.Blocks.Run, c.measure)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

@@ -59,10 +59,12 @@ func (p *connPool) give(used *pooledConn, bytes int64, suspect bool) {
 	}
 }
 
+// close gives no more runs to the connections that are open.
 func (p *connPool) close() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, pooledConn := range p.all {
 		pooledConn.client.CloseIdleConnections()
 	}
+	p.all = nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // A server whose archive is sick answers every probe, and fails slowly. So what its failures cost is remembered.
@@ -45,7 +46,7 @@ func (c *costs) note(file uint64, server *api.Node, err error, took time.Duratio
 	switch {
 	case err == nil:
 		delete(c.byFile, key)
-	case took >= slowFailure && !local(err) && !errors.Is(err, content.ErrDelayed):
+	case took >= slowFailure && !local(err) && !errors.Is(err, content.ErrDelayed) && !errors.Is(err, liveness.ErrSlow):
 		if len(c.byFile) >= mostCosts {
 			maps.DeleteFunc(c.byFile, func(_ fileAt, old cost) bool { return now.After(old.until) })
 		}

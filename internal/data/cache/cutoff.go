@@ -3,196 +3,224 @@ package cache
 import (
 	"context"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 )
 
-// Trouble at an origin or a store is waited out, since another cache could do no better. But if only the way
-// from this cache to it is broken, another could, and so this one steps aside.
+// A cache whose own way to an origin or store is broken connects through another of the region's. It stays its files' owner, and TLS
+// ends at the server. If no other answers it either, it cannot tell who is cut off. It then lets its readers and the leader find out.
 
 const (
-	// reachPath asks a cache whether it is fit and reaches the server of that name.
-	reachPath = "/v1/reaches/"
-	// recallQuery makes that a call for help, which a cache answers even if it has stepped aside for another server.
-	recallQuery = "recall"
-	// missesHeader is how a cache that can call no peer asks: its answer to a probe names the servers that it misses.
-	missesHeader = "Tess-Misses"
-	// vouchPath tells it that the caller is fit and reaches the server of that name.
-	vouchPath = "/v1/vouches/"
-	// cutLooks is how many looks in a row, a patience apart, must find a server to be in reach of others only.
+	// detourPath turns a connection into one to the origin or store of that name.
+	detourPath, detourProtocol = "/v1/detour/", "tess-detour/1"
+	// detourAfter allows for a long round trip and a lost packet.
+	detourAfter = 1500 * time.Millisecond
+	detourPeers = 3
+	// cutLooks is how many looks in a row, a patience apart, must find no way to a server and no peer.
 	cutLooks = 3
 )
 
+// ways is what a cache knows of its ways out. Both maps are by the server's name.
+type ways struct {
+	// suspects failed a run which no other could supply. Each has the number of looks that have not reached it.
+	suspects sync.Map
+	// detours has those that are reached through a peer, with true once a look has found no direct way either.
+	detours sync.Map
+}
+
+func (w *ways) missed(looks int) (names []string) {
+	for name, n := range w.suspects.Range {
+		if n.(int) >= looks {
+			names = append(names, name.(string))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func isSource(n *api.Node) bool {
+	return n.GetRole() == api.Role_ROLE_ORIGIN || n.GetRole() == api.Role_ROLE_STORE
+}
+
+// connect takes the first way to a server that opens, and gives the direct one a start.
+func (c *Cache) connect(ctx context.Context, network, address string) (_ net.Conn, err error) {
+	nodes := c.node.Directory().GetNodes()
+	i := slices.IndexFunc(nodes, func(n *api.Node) bool { return isSource(n) && n.GetAddress() == address })
+	if i < 0 {
+		return c.node.Dialer.DialContext(ctx, network, address)
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	type way struct {
+		conn   net.Conn
+		err    error
+		direct bool
+	}
+	name, opened, failed := nodes[i].GetName(), make(chan way), make(chan struct{})
+	offer := func(w way) {
+		select {
+		case opened <- w:
+		case <-ctx.Done():
+			if w.err == nil {
+				w.conn.Close()
+			}
+		}
+	}
+	go func() {
+		conn, err := c.node.Dialer.DialContext(ctx, network, address)
+		offer(way{conn, err, true})
+	}()
+	start := detourAfter
+	if sure, _ := c.ways.detours.Load(name); sure == true {
+		start = 0
+	}
+	peers := c.members.matching(func(p *peer) bool { return p.answered })
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	peers = peers[:min(len(peers), detourPeers)]
+	for _, peer := range peers {
+		go func() {
+			select {
+			case <-time.After(start):
+			case <-failed:
+			case <-ctx.Done():
+				return
+			}
+			conn, err := c.node.Dialer.Upgrade(ctx, api.Role_ROLE_CACHE, peer.GetAddress(), detourPath+name, detourProtocol, c.node.Token(auth.Data))
+			offer(way{conn, err, false})
+		}()
+	}
+	for range 1 + len(peers) {
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("connect to %s: %w", address, ctx.Err())
+		case w := <-opened:
+			if w.err == nil && !w.direct {
+				c.ways.detours.LoadOrStore(name, false)
+			}
+			if w.err == nil {
+				return w.conn, nil
+			} else if w.direct {
+				err = w.err
+				close(failed)
+			}
+		}
+	}
+	return nil, err
+}
+
+func (c *Cache) serveDetour(w http.ResponseWriter, r *http.Request) {
+	target := c.node.Directory().Node(r.PathValue("server"))
+	if !isSource(target) || auth.Caller(r.Context()).GetRegion() != c.node.Region {
+		http.Error(w, "a cache connects only its own region's caches, and only to origins and stores", http.StatusForbidden)
+		return
+	}
+	server, err := c.node.Dialer.DialContext(r.Context(), "tcp", target.GetAddress())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer server.Close()
+	peer := dial.Upgraded(w, r, detourProtocol)
+	if peer == nil {
+		return
+	}
+	defer peer.Close()
+	ended := make(chan struct{}, 2)
+	go func() { _, _ = io.Copy(server, peer); ended <- struct{}{} }() // either end sees its connection close
+	go func() { _, _ = io.Copy(peer, server); ended <- struct{}{} }()
+	select {
+	case <-ended:
+	case <-r.Context().Done():
+	}
+}
+
+func (c *Cache) upstreamOf(server *api.Node) *upstream {
+	if server.GetRole() == api.Role_ROLE_STORE {
+		return c.stores
+	}
+	return c.origins
+}
+
 // reaches reports whether a server gives any answer.
 func (c *Cache) reaches(ctx context.Context, server *api.Node) bool {
-	u := c.origins
-	if server.GetRole() == api.Role_ROLE_STORE {
-		u = c.stores
-	}
-	address := server.GetAddress()
+	u, address := c.upstreamOf(server), server.GetAddress()
 	signs := func() int64 { return u.failed.Heard(address) + u.source(address).reads.Load() }
 	before := signs()
 	_, _ = u.failed.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: address, Path: "/healthz"}, c.originPatience())
 	return signs() != before
 }
 
-// standsIn reports whether this cache reaches the origin or store of that name, and is fit or recalled.
-func (c *Cache) standsIn(ctx context.Context, name string, recalled bool) bool {
-	server := c.node.Directory().Node(name)
-	role := server.GetRole()
-	return (role == api.Role_ROLE_ORIGIN || role == api.Role_ROLE_STORE) && (recalled || !c.unfit()) && c.reaches(ctx, server)
-}
-
-func (c *Cache) serveReach(w http.ResponseWriter, r *http.Request) {
-	recall := r.URL.Query().Has(recallQuery) && c.onlyCutOff()
-	if !c.standsIn(r.Context(), r.PathValue("server"), recall) {
-		w.WriteHeader(http.StatusServiceUnavailable)
-	} else if recall {
-		c.recalled.Store(true)
-	}
-}
-
-func (c *Cache) serveProbe(w http.ResponseWriter, r *http.Request) {
-	if c.members.unanswered() {
-		for _, name := range c.suspectNames() {
-			w.Header().Add(missesHeader, name)
-		}
-	}
-	c.members.ServeHTTP(w, r)
-}
-
-// vouch tells the peer at an address if this cache could stand in for it with a server.
-func (c *Cache) vouch(address, name string) {
-	ctx, cancel := context.WithTimeout(c.life, 2*c.originPatience())
-	defer cancel()
-	if c.standsIn(ctx, name, false) {
-		c.members.answersOK(ctx, "https://"+address+vouchPath+name)
-	}
-}
-
-func (c *Cache) serveVouch(_ http.ResponseWriter, r *http.Request) {
-	if name := r.PathValue("server"); slices.Contains(c.suspectNames(), name) {
-		c.vouched.Store(name, true)
-	}
-}
-
-func (c *Cache) onlyCutOff() bool {
-	problems := c.problems()
-	c.fitness.mu.Lock()
-	defer c.fitness.mu.Unlock()
-	return slices.Equal(problems, []string{c.fitness.reasons[cutOff]})
-}
-
-// peerReaches reports whether another of the region's caches could stand in for this one with a server.
-// If no fit one could, it recalls those that have stepped aside: caches that are cut off from different servers take turns.
-func (c *Cache) peerReaches(ctx context.Context, server *api.Node) bool {
-	path := reachPath + server.GetName()
-	return c.peerAnswersOK(ctx, path) || !c.unfit() && c.peerAnswersOK(ctx, path+"?"+recallQuery)
-}
-
-func (c *Cache) peerAnswersOK(ctx context.Context, path string) bool {
-	ctx, cancel := context.WithTimeout(ctx, 2*c.originPatience())
-	defer cancel()
-	peers := slices.DeleteFunc(slices.Clone(c.members.current().list.GetNodes()), func(n *api.Node) bool { return n.GetName() == c.node.Name })
-	return anyAtOnce(peers, func(peer *api.Node) bool { return c.members.answersOK(ctx, "https://"+peer.GetAddress()+path) })
-}
-
-func (m *members) answersOK(ctx context.Context, url string) bool {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return false
-	}
-	resp, err := m.client.Do(req)
-	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
-}
-
-// watchSources follows the suspects until each is in reach again, or has left, or until a peer recalls this cache.
-func (c *Cache) watchSources(ctx context.Context) error {
-	looks := map[string]int{}
+// watchWays follows the suspects and the detours, until each server is in direct reach again or has left.
+func (c *Cache) watchWays(ctx context.Context) error {
 	for {
 		select {
 		case <-time.After(c.patience()):
 		case <-ctx.Done():
 			return nil
 		}
-		if c.recalled.Swap(false) {
-			c.suspects.Clear()
-			clear(looks)
-		}
-		names := c.suspectNames()
-		found := make([]string, len(names))
 		var looking sync.WaitGroup
-		for i, name := range names {
-			looking.Go(func() { found[i] = c.lookAt(ctx, name) })
+		for name, looks := range c.ways.suspects.Range {
+			looking.Go(func() {
+				if server := c.node.Directory().Node(name.(string)); server == nil || c.reaches(ctx, server) {
+					c.ways.suspects.Delete(name)
+				} else {
+					c.ways.suspects.Store(name, looks.(int)+1)
+				}
+			})
+		}
+		for name := range c.ways.detours.Range {
+			looking.Go(func() { c.reviewDetour(ctx, name.(string)) })
 		}
 		looking.Wait()
-		reason := ""
-		for i, name := range names {
-			if found[i] == "" {
-				delete(looks, name)
-			} else if looks[name]++; looks[name] >= cutLooks {
-				reason = found[i]
-			}
-		}
-		c.ail(cutOff, reason)
+		c.ail(stranded, c.whyStranded())
 	}
 }
 
-// lookAt says why another cache would do better with a suspect, if one would.
-func (c *Cache) lookAt(ctx context.Context, name string) (reason string) {
-	_, vouched := c.vouched.LoadAndDelete(name)
-	switch server := c.node.Directory().Node(name); {
-	case server == nil || c.reaches(ctx, server):
-		c.suspects.Delete(name)
-	case vouched:
-		return fmt.Sprintf("it cannot reach the %s %s, nor call the cache that can", server.GetRole().Word(), name)
-	case c.peerReaches(ctx, server):
-		return fmt.Sprintf("it cannot reach the %s %s, which another cache can", server.GetRole().Word(), name)
+func (c *Cache) reviewDetour(ctx context.Context, name string) {
+	if server := c.node.Directory().Node(name); server != nil {
+		ctx, cancel := context.WithTimeout(ctx, c.originPatience())
+		defer cancel()
+		conn, err := c.node.Dialer.DialContext(ctx, "tcp", server.GetAddress())
+		if err != nil {
+			c.ways.detours.Store(name, true)
+			return
+		}
+		conn.Close()
+		c.upstreamOf(server).source(server.GetAddress()).close()
+	}
+	c.ways.detours.Delete(name)
+}
+
+// whyStranded says why another cache may do better, if no peer answers. One whose probes still arrive says what it misses itself.
+func (c *Cache) whyStranded() string {
+	if !c.members.unanswered() {
+		return ""
+	}
+	callers := c.callers.fresh()
+	for _, name := range c.ways.missed(cutLooks) {
+		if len(callers) == 0 || slices.ContainsFunc(callers, func(n note) bool { return !slices.Contains(n.Misses, name) }) {
+			return fmt.Sprintf("it cannot reach the %s %s, nor any other cache", c.node.Directory().Node(name).GetRole().Word(), name)
+		}
 	}
 	return ""
 }
 
-// watchIsolation steps aside while this cache needs a source, and reaches no source and no peer.
-// It cannot learn whether a peer does better, but its readers may reach one.
-func (c *Cache) watchIsolation(ctx context.Context) error {
-	for looks := 0; ; {
-		select {
-		case <-time.After(c.patience()):
-		case <-ctx.Done():
-			return nil
-		}
-		if len(c.suspectNames()) == 0 || !c.members.unanswered() || c.reachesASource(ctx) {
-			looks = 0
-			c.ail(isolated, "")
-		} else if looks++; looks >= cutLooks {
-			c.ail(isolated, "it reaches no origin, no store and no other cache")
+func (c *Cache) detourProblems() (problems []string) {
+	for name, sure := range c.ways.detours.Range {
+		if sure == true {
+			problems = append(problems, fmt.Sprintf("it cannot reach the %s %s but through another cache", c.node.Directory().Node(name.(string)).GetRole().Word(), name))
 		}
 	}
-}
-
-func (c *Cache) suspectNames() (names []string) {
-	for name := range c.suspects.Range {
-		names = append(names, name.(string))
-	}
-	slices.Sort(names)
-	return names
-}
-
-func (c *Cache) reachesASource(ctx context.Context) bool {
-	d := c.node.Directory()
-	return anyAtOnce(slices.Concat(d.Servers(api.Role_ROLE_ORIGIN, ""), d.Servers(api.Role_ROLE_STORE, "")), func(n *api.Node) bool { return c.reaches(ctx, n) })
-}
-
-// anyAtOnce asks of all the servers at once, and returns at the first yes.
-func anyAtOnce(servers []*api.Node, ask func(*api.Node) bool) bool {
-	answers := make(chan bool, len(servers))
-	for _, n := range servers {
-		go func() { answers <- ask(n) }()
-	}
-	return slices.ContainsFunc(servers, func(*api.Node) bool { return <-answers })
+	slices.Sort(problems)
+	return problems
 }

@@ -44,9 +44,10 @@ type run struct {
 	first, end int64
 	failures   int // of the runs before it
 	ticket     ticket
-	passing    bool // its blocks go to memory
-	forHash    bool // its block is not kept, so it matters not who owns the file
-	widened    bool // it has all that was missing of its wide blocks
+	passing    bool        // its blocks go to memory
+	forHash    bool        // its block is not kept, so it matters not who owns the file
+	widened    bool        // it has all that was missing of its wide blocks
+	moved      atomic.Bool // it has left a slow server, which may yet prove to have the only copy
 	// got is the block after the last that has come. It belongs to the run's goroutine.
 	got int64
 	// launched is closed once the run has had its turn on the link, or needs none.
@@ -81,7 +82,7 @@ func (c *Cache) stride(file *disks.File, entry *api.File, windows int64) (s stri
 func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
 	entry := in.GetFile()
 	id := fileOn{file.Store(), entry.GetId()}
-	urgent := need >= blockstore.Urgent
+	urgent := need >= blockstore.Early
 	if file.Intend(end); urgent {
 		file.Intend(until)
 	}
@@ -131,7 +132,7 @@ func (c *Cache) claim(file *disks.File, in *api.Input, from, end, until int64, n
 		return nil, err
 	}
 	r := &run{
-		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: need == blockstore.Passing,
+		entry: entry, capability: in.GetCapability(), want: file.Content(), first: first, end: end, got: first, next: first, widened: widened, failures: failures, passing: w.Passing(),
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })

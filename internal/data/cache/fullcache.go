@@ -30,7 +30,11 @@ var errAskRelays = fmt.Errorf("%w until the relays answer", blockstore.ErrNoRoom
 // claim is Cache.claim for a reader.
 func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	c, in := r.cache, &api.Input{File: r.entry, Capability: r.capability}
-	run, err := c.claim(r.file, in, from, end, r.end, blockstore.Urgent, failures)
+	need := blockstore.Urgent
+	if from > r.at {
+		need = blockstore.Early
+	}
+	run, err := c.claim(r.file, in, from, end, r.end, need, failures)
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -98,5 +99,24 @@ func TestStreamingJobsThatOutgrowTheCacheLeaveRoomForTheirCheckpoints(t *testing
 	must(t, blocks.Reserve(saves+saves/2))
 	if evicted := blocks.Unasked(); evicted > 0 {
 		t.Errorf("%d bytes of a bound job were evicted", evicted)
+	}
+}
+
+func TestBesidePinsOnlyWhatFitsNowhereIsFetchedAgain(t *testing.T) {
+	const capacity, readers = 64 << 20, 4
+	for size, again := range map[int]int{40 << 20: 0, 52 << 20: 12 << 20} { // the pins leave some 15 MiB, and memory has 32
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			r := newRegion(t, longLease, 1, 1, capacity)
+			p, pinned, hot := r.startPlanner(), r.add(45<<20), r.add(size)
+			r.read(pinned)
+			p.rank(api.Rank_RANK_PINNED, pinned)
+			for range readers {
+				r.read(hot)
+			}
+			r.read(pinned)
+			if r.wantSent(0, pinned); hot.sent.Load() > int64(size+(readers-1)*again) {
+				t.Errorf("for %d readers the origin sent it %.2f times", readers, float64(hot.sent.Load())/float64(size))
+			}
+		})
 	}
 }

@@ -63,12 +63,14 @@ type origin struct {
 	instead atomic.Pointer[serveFunc]
 	old     atomic.Bool // it answers as release 0.6 did
 	trickle atomic.Bool // for new connections
+	crawls  atomic.Bool
 }
 
 type testCache struct {
 	*Cache
 	stop   func()
 	frozen sync.RWMutex // locked, it makes the cache's connections hang
+	wayIn  atomic.Bool  // set, it makes the answers crawl of one that is behind a proxy
 	// wrap, if set, is applied to the connections that the cache accepts.
 	wrap atomic.Pointer[func(net.Conn) net.Conn]
 }
@@ -87,7 +89,7 @@ func newRegionAlone(t *testing.T, leaseS float64, origins, caches int, capacity 
 			if o.trickle.Load() {
 				return &trickle{Conn: conn}
 			}
-			return conn
+			return crawler{conn, &o.crawls}
 		}}
 		handler := content.Handler(func(ctx context.Context, req content.Request, out *content.Sender) error {
 			if instead := o.instead.Load(); instead != nil {

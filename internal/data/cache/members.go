@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -21,12 +22,12 @@ var errOtherView = errors.New("caches disagree on who is a member")
 // members knows the region's caches and which of them are alive. They learn both from each
 // other, so they agree and take over for each other without the matchmakers.
 type members struct {
-	node    *node.Node
-	client  *http.Client
-	unfit   func() bool
-	adopted chan struct{}
-	// asked is told of each server that the member at an address misses. See missesHeader.
-	asked func(address, server string)
+	node      *node.Node
+	client    *http.Client
+	unfit     func() bool
+	adopted   chan struct{}
+	writeNote func(http.Header)
+	readNote  func(_ http.Header, answer bool) note
 
 	mu    sync.Mutex
 	view  *view
@@ -44,6 +45,7 @@ type view struct {
 
 func newMembers(n *node.Node, client *http.Client, unfit func() bool) *members {
 	m := &members{node: n, client: client, unfit: unfit, adopted: make(chan struct{}, 1), peers: map[string]*peer{}}
+	m.writeNote, m.readNote = func(http.Header) {}, func(http.Header, bool) note { return note{} }
 	m.adopt(n.Directory())
 	return m
 }
@@ -112,15 +114,20 @@ func (m *members) aroundIn(v *view, file uint64) (owner *api.Node, former []*api
 }
 
 // trustedBefore lists the members that are not in doubt and whose names come before this cache's.
-func (m *members) trustedBefore() (before []*api.Node) {
+func (m *members) trustedBefore() []*api.Node {
+	return slices.DeleteFunc(m.matching(func(p *peer) bool { return !p.doubted }), func(n *api.Node) bool { return n.GetName() >= m.node.Name })
+}
+
+// matching lists some of the other members.
+func (m *members) matching(is func(*peer) bool) (peers []*api.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, n := range m.view.list.GetNodes() {
-		if p := m.peers[n.GetName()]; p != nil && !p.doubted && n.GetName() < m.node.Name {
-			before = append(before, n)
+		if p := m.peers[n.GetName()]; p != nil && is(p) {
+			peers = append(peers, n)
 		}
 	}
-	return before
+	return peers
 }
 
 // run follows the directory, and keeps one goroutine watching each other member.

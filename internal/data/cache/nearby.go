@@ -18,13 +18,13 @@ func (c *Cache) fetchNearby(u *upstream, store *api.Node, f content.Fetch, last 
 		return err
 	}
 	defer u.nearby.Release(1)
-	if err := c.stillWanted(r, trusted && !last && u.failed.Avoided(store.GetAddress())); err != nil {
+	if err := c.stillWanted(u, store, r, trusted && !last && u.failed.Avoided(store.GetAddress())); err != nil {
 		return err
 	}
 	r.launch()
 	asked := time.Now()
 	f = r.rest(f, store)
-	err := u.fetch(c.life, f, last, func(file content.File, b content.Block) error {
+	err := c.fetchTimed(c.life, u, store, f, last, r, func(file content.File, b content.Block) error {
 		c.counters.fetched(u.role, int64(len(b.Data)), true)
 		return deliver(file, b)
 	})

@@ -37,7 +37,10 @@ type peer struct {
 	answered bool
 }
 
-var errRefused = errors.New("it answered")
+var (
+	errRefused   = errors.New("it answered")
+	errSlowAside = fmt.Errorf("%w that it is slow, and has stepped aside", errRefused)
+)
 
 // A peer that refuses probes is dead or restarting, and is gone after a reader's patience.
 // One that is silent may only be overloaded, and taking over from it would add to the load.
@@ -96,7 +99,8 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 	p.failures++
 	if p.failures == 1 {
 		p.failingSince = began
-	} else if !p.gone && time.Since(p.failingSince) > patience {
+	}
+	if !p.gone && (p.failures > 1 && time.Since(p.failingSince) > patience || errors.Is(err, errSlowAside)) {
 		p.gone = true
 		m.node.Log.Warn("taking over from a cache", "cache", name, "error", err)
 	}
@@ -125,13 +129,14 @@ func (m *members) exchange(ctx context.Context, address string, list *api.Direct
 	if err != nil {
 		return err
 	}
+	m.writeNote(req.Header)
 	resp, err := m.client.Do(req)
 	if err != nil {
 		return err
 	}
 	defer resp.Body.Close()
-	for _, server := range resp.Header.Values(missesHeader) {
-		m.asked(address, server)
+	if m.readNote(resp.Header, true).Slow {
+		return errSlowAside
 	}
 	if resp.StatusCode != http.StatusOK {
 		return fmt.Errorf("%w %s", errRefused, resp.Status)
@@ -156,6 +161,8 @@ func (m *members) adoptFrom(r io.Reader) error {
 }
 
 func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	m.readNote(r.Header, false)
+	m.writeNote(w.Header())
 	if err := m.adoptFrom(r.Body); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return

@@ -98,12 +98,17 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 			reply.Begin(r.file.Content(), r.file.Key(), r.missed)
 		}
 		err := reply.Send(records)
-		if err == nil && !peer {
-			c.counters.served.Add(content.Bytes(r.entry.GetSize(), records.First, records.End))
+		if size := content.Bytes(r.entry.GetSize(), records.First, records.End); err == nil {
+			if c.counters.sent.Add(size); !peer {
+				c.counters.served.Add(size)
+			}
 		}
 		return err
 	}
 	for r.at < r.end {
+		if c.standing.slow.Load() {
+			return errSlowAside
+		}
 		next, err := r.file.Read(wait, r.at, r.end, send)
 		if err == nil && next == r.at {
 			err = r.await(wait())

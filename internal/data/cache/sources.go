@@ -1,11 +1,13 @@
 package cache
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -15,6 +17,7 @@ import (
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // minOriginPatience allows for a few lost packets on a long link.
@@ -33,7 +36,7 @@ func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 		return c.site.fetch(c.life, &api.Input{File: r.entry, Capability: r.capability}, r.first, r.end, deliver)
 	}
 	for {
-		if err := c.fetchAsOwned(r, deliver); !errors.Is(err, errNotOwner) {
+		if err := c.fetchAsOwned(r, deliver); !errors.Is(err, errNotOwner) && !errors.Is(err, liveness.ErrSlow) {
 			return err
 		}
 	}
@@ -76,7 +79,11 @@ func (r *run) rest(f content.Fetch, server *api.Node) content.Fetch {
 func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) error {
 	req := &api.ReadRequest{Input: &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, First: r.got, Count: r.end - r.got, View: v.id}
 	each := func(b sealed.Batch) error { return b.Each(deliver) }
-	if err := c.peers.Do(v.ctx, sealed.Fetch{Address: owner.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, each); err != nil {
+	ctx, timing := c.origins.paces.Time(v.ctx, owner.GetName(), c.rank(owner), func(outlier.Verdict) bool {
+		now, _ := c.members.aroundIn(v, r.entry.GetId())
+		return now != owner // megabytes may still be on their way from it
+	})
+	if err := c.peers.DoTimed(ctx, timing, sealed.Fetch{Address: owner.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, each); err != nil {
 		c.members.doubt(owner)
 		return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 	}
@@ -124,7 +131,52 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 }
 
 func (u *upstream) bestFirst(entry *api.File, servers []*api.Node, patience time.Duration) []*api.Node {
+	servers = u.paces.Prefer(servers, outlier.Slow, func(_, other *api.Node) bool { return likely(entry, other) })
 	return u.costs.cheapestFirst(entry.GetId(), u.failed.Prefer(servers, patience))
+}
+
+// likely reports whether a server is worth asking for a file in place of a slow one.
+func likely(entry *api.File, n *api.Node) bool {
+	return !n.GetDraining() && holds(entry)(n) && (entry.GetObject() == "" || placement.Likely(n, entry.GetRegions()))
+}
+
+// leaves reports whether a run is to give up a slow server for another. It does so only once.
+func (c *Cache) leaves(u *upstream, server *api.Node, r *run) bool {
+	if u == c.lenders || u.paces.Verdict(server.GetName()) != outlier.Slow { // the planner chooses among lenders
+		return false
+	}
+	_, servers := c.sources(r.entry)
+	return len(servers) > 0 && servers[0].GetName() != server.GetName() && !r.moved.Swap(true)
+}
+
+// excess is how much longer an origin took to get a file ready than reading all of it should.
+func excess(since time.Time, size int64) time.Duration {
+	return max(time.Since(since)-time.Duration(size>>20)*liveness.TransferFloor, 0)
+}
+
+// fetchTimed is upstream.fetch for a run. A wait for the archive counts only once it is over, since it may be for a tape that another origin would need too.
+func (c *Cache) fetchTimed(ctx context.Context, u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
+	var parked atomic.Pointer[time.Time]
+	ctx, timing := u.paces.Time(ctx, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return parked.Load() == nil && c.leaves(u, server, r) })
+	heard := f.Heard
+	f.Heard = func(state content.State) {
+		if state != content.Ready {
+			timing.Pause(0)
+			parked.CompareAndSwap(nil, new(time.Now()))
+		} else if since := parked.Swap(nil); since != nil {
+			timing.Backdate(excess(*since, f.File.Size))
+			timing.Resume()
+		}
+		if heard != nil {
+			heard(state)
+		}
+	}
+	timing.Resume()
+	return timing.End(u.fetch(ctx, f, last, func(file content.File, b content.Block) error {
+		timing.Pause(int64(len(b.Data)))
+		defer timing.Resume()
+		return deliver(file, b)
+	}))
 }
 
 // holds tells the servers that are expected to have a file.
@@ -160,7 +212,7 @@ func (c *Cache) trySources(entry *api.File, try func(u *upstream, server *api.No
 	for i, server := range servers {
 		err := try(u, server, lastHope(entry, servers, i))
 		switch {
-		case err == nil || local(err):
+		case err == nil || local(err) || errors.Is(err, liveness.ErrSlow):
 			return err
 		case errors.Is(err, content.ErrUnavailable):
 			refused++
@@ -172,7 +224,7 @@ func (c *Cache) trySources(entry *api.File, try func(u *upstream, server *api.No
 		reasons = append(reasons, fmt.Sprintf("%s %s: %v", server.GetRole().Word(), server.GetName(), err))
 	}
 	for _, name := range failed {
-		c.suspects.Store(name, true)
+		c.ways.suspects.LoadOrStore(name, 0)
 	}
 	why := strings.Join(reasons, "; ")
 	switch {
@@ -213,9 +265,11 @@ func (c *Cache) awaitReady(u *upstream, server *api.Node, f content.Fetch, last 
 		f.Name, f.Address, f.First, f.Count, f.MayDelay = server.GetName(), server.GetAddress(), 0, 0, true
 		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
 		asked := time.Now()
+		_, timing := u.paces.Time(c.life, server.GetName(), c.rank(server), nil)
 		err := u.fetch(c.life, f, last, nil)
 		u.note(server, f, err, asked)
-		return nil, err
+		timing.Backdate(excess(asked, f.File.Size))
+		return nil, timing.End(err)
 	})
 	return err
 }
@@ -234,13 +288,16 @@ func (c *Cache) originPatience() time.Duration {
 }
 
 // stillWanted says why a run whose turn has come should not be asked for, if so. failed says that its server has failed another meanwhile.
-func (c *Cache) stillWanted(r *run, failed bool) error {
+func (c *Cache) stillWanted(u *upstream, server *api.Node, r *run, failed bool) error {
 	// The new owner may have the same blocks in its own queue, since this cache had none to lend when it asked.
 	if owner, _ := c.members.around(r.entry.GetId()); owner != nil && !r.forHash {
 		return errNotOwner
 	}
 	if failed {
 		return errPassedOver // or every run in the queue would sit out the same silence in turn
+	}
+	if c.leaves(u, server, r) {
+		return liveness.ErrSlow
 	}
 	return nil
 }
@@ -255,7 +312,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	if err != nil {
 		return err
 	}
-	if err := c.stillWanted(r, trusted && !last && u.failed.Avoided(server.GetAddress())); err != nil {
+	if err := c.stillWanted(u, server, r, trusted && !last && u.failed.Avoided(server.GetAddress())); err != nil {
 		return err
 	}
 	r.launch()
@@ -282,7 +339,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	f = r.rest(f, server)
 	var batcher content.Batcher
 	var untold int64
-	err = u.fetch(ctx, f, last, func(file content.File, b content.Block) error {
+	err = c.fetchTimed(ctx, u, server, f, last, r, func(file content.File, b content.Block) error {
 		due, untold = due-int64(len(b.Data)), untold+int64(len(b.Data))
 		if batcher.Ends(b.Index) || due == 0 { // all runs share the link's lock
 			urgent, untold = c.link.arrived(&r.ticket, untold), 0

@@ -21,7 +21,7 @@ const countersFile = "counters.v1"
 // counters count from the cache's first start.
 type counters struct {
 	origin, staged, store, region, served, lent atomic.Int64
-	passed                                      atomic.Int64 // since this start
+	passed, sent                                atomic.Int64 // since this start
 	fetchingBefore                              float64      // seconds, until this start
 }
 
@@ -65,6 +65,9 @@ func (c *Cache) status() *api.NodeStatus {
 	size, used := c.Blocks.Size(), c.Blocks.Used()
 	status := &api.NodeStatus{UsedBytes: used, FreeBytes: size - used}
 	_, status.Problems = c.Blocks.Problems()
+	if status.Problems = append(status.Problems, c.detourProblems()...); c.site == nil {
+		status.FindsSlow = append(c.origins.paces.Outliers(), c.stores.paces.Outliers()...)
+	}
 	for _, reason := range c.problems() {
 		status.Problems = append(status.Problems, reason+", so the region's other caches stand in for it")
 	}

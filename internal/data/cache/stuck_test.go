@@ -95,7 +95,7 @@ func TestACacheStaysIfThePeerThatItCannotCallMissesTheOriginToo(t *testing.T) {
 	r.settle()
 	r.origins[0].stop()
 	waittest.Until(t, "it gives up on its peer", c.members.unanswered)
-	c.suspects.Store("o0", true)
+	c.ways.suspects.Store("o0", 0)
 	well := c.fitness.whileWell()
 	select {
 	case <-well.Done():
@@ -110,16 +110,30 @@ func TestACacheThatOnlyItsReadersReachStepsAside(t *testing.T) {
 	delete(r.caches, "c0")
 	c, cut := r.startCutOff("cut", r.origins[0])
 	r.settle()
-	c.suspects.Store("o0", true)
-	r.awaitProblem(c, "reaches no origin")
+	c.ways.suspects.Store("o0", 0)
+	r.awaitProblem(c, "nor any other cache")
 	cut.Store(false)
 	r.awaitProblem(c, "")
+}
+
+func TestAReaderLeavesACacheThatIsCutOffFromItsPeerAndOneOrigin(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 0, 1<<30)
+	r.origins[1].answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
+	c := r.startBehind("cut", func(address string) bool {
+		return address == r.Matchmaker.Address || address == r.origins[1].node.Address
+	})
+	r.startCutFrom("sound", c.node.Address)
+	r.settle()
+	f := r.ownedBy(c, block)
+	r.read(f)
+	r.wantSent(0, f)
 }
 
 func TestACacheThatNoOtherCanReplaceWaitsForItsOrigin(t *testing.T) {
 	for name, grid := range map[string]struct{ origins, dead int }{
 		"it is the region's only one":                    {1, 0},
 		"its peer is dead, and it reaches other origins": {2, 1},
+		"its peer is dead, and it reaches nobody":        {1, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRegion(t, shortLease, grid.origins, grid.dead, 1<<30)
@@ -127,15 +141,14 @@ func TestACacheThatNoOtherCanReplaceWaitsForItsOrigin(t *testing.T) {
 				c.stop()
 			}
 			clear(r.caches)
-			c, _ := r.startCutOff("cut", r.origins[0])
-			r.settle()
-			c.suspects.Store("o0", true)
-			well := c.fitness.whileWell()
-			select {
-			case <-well.Done():
-				t.Error(context.Cause(well))
-			case <-time.After(3 * cutLooks * c.patience()):
+			for _, o := range r.origins[1:] {
+				o.answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
 			}
+			c, cut := r.startCutOff("cut", r.origins[0])
+			r.settle()
+			r.client.GiveUp = c.patience()
+			defer time.AfterFunc(3*cutLooks*c.patience(), func() { cut.Store(false) }).Stop()
+			r.read(r.add(block))
 		})
 	}
 }
@@ -156,8 +169,8 @@ func TestOneCachesRefusalEndsNoReadThatAnotherServes(t *testing.T) {
 	}
 }
 
-// Looking at so many in turn would take several times as long as the test waits.
-func TestManySilentSourcesDoNotDelaySteppingAside(t *testing.T) {
+// Trying so many in turn would take twice as long as the test waits.
+func TestManySilentSourcesDoNotDelayARead(t *testing.T) {
 	const origins = 20
 	r := newRegion(t, shortLease, origins, 1, 1<<30)
 	var addresses []string
@@ -172,8 +185,8 @@ func TestManySilentSourcesDoNotDelaySteppingAside(t *testing.T) {
 		return true
 	})
 	r.settle()
-	for _, o := range r.origins {
-		c.suspects.Store(o.node.Name, true)
-	}
-	r.awaitProblem(c, "which another cache can")
+	f := r.ownedBy(c, block)
+	ctx, cancel := context.WithTimeout(t.Context(), origins*minOriginPatience/2)
+	defer cancel()
+	must(t, r.try(ctx, r.client, f, 0, block))
 }

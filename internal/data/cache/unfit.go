@@ -3,8 +3,11 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
+
+	"example.org/tess/internal/data/content"
 )
 
 // A cache that is alive but gets nowhere steps aside: it fails its probes, stops reporting, and sends waiting readers on.
@@ -12,8 +15,8 @@ import (
 type ailment int
 
 const (
-	cutOff ailment = iota
-	isolated
+	stranded ailment = iota
+	slow
 	ailments
 )
 
@@ -37,7 +40,9 @@ func (f *fitness) set(a ailment, reason string) (changed bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	changed, f.reasons[a] = f.reasons[a] != reason, reason
-	if reason != "" {
+	if reason != "" && a == stranded {
+		f.end(fmt.Errorf("%w: %s", content.ErrAside, reason))
+	} else if reason != "" {
 		f.end(errors.New(reason))
 	} else if f.reasons == [ailments]string{} && f.well.Err() != nil {
 		f.well, f.end = context.WithCancelCause(context.Background())

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/disks"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -91,7 +92,7 @@ func (r *region) startCutFrom(name string, addresses ...string) (c *testCache, c
 
 // startBehind starts a cache whose calls go through only if passes says so.
 func (r *region) startBehind(name string, passes func(address string) bool) *testCache {
-	t := r.t
+	t, c := r.t, &testCache{}
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
 		server, err := net.Dial("tcp", req.Host)
 		if err != nil {
@@ -106,7 +107,7 @@ func (r *region) startBehind(name string, passes func(address string) bool) *tes
 		if passes(req.Host) {
 			_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
-			_, _ = io.Copy(caller, server)
+			_, _ = io.Copy(crawler{caller, &c.wayIn}, server)
 		}
 	}))
 	t.Cleanup(proxy.Close)
@@ -117,7 +118,6 @@ func (r *region) startBehind(name string, passes func(address string) bool) *tes
 		Dir: t.TempDir(), Join: r.Invitation(who), Listen: free[0], Capacity: who.CapacityBytes, Proxy: proxy.URL, Log: r.Matchmaker.Log,
 	})
 	must(t, err)
-	c := &testCache{}
 	c.Cache, err = New(n, Config{Capacity: who.CapacityBytes})
 	must(t, err)
 	r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
@@ -125,26 +125,43 @@ func (r *region) startBehind(name string, passes func(address string) bool) *tes
 	return c
 }
 
-func TestACacheThatIsCutOffComesBackForAPeerThatIsToo(t *testing.T) {
+func TestCachesThatAreCutOffFromDifferentOriginsFetchThroughEachOther(t *testing.T) {
 	r := newRegion(t, shortLease, 2, 0, 1<<30)
-	first, _ := r.startCutOff("first", r.origins[0])
+	first, cut := r.startCutOff("first", r.origins[0])
 	second, _ := r.startCutOff("second", r.origins[1])
 	r.settle()
-	first.suspects.Store("o0", true)
+	files := []*file{r.ownedBy(first, 9*block), r.ownedBy(second, 9*block)}
+	for i, o := range r.origins {
+		o.answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+			if req.File != files[i].entry.GetId() {
+				return content.ErrUnavailable
+			}
+			return r.honest(ctx, req, out)
+		})
+	}
+	well := []context.Context{first.fitness.whileWell(), second.fitness.whileWell()}
+	r.read(files...)
+	r.wantSent(0, files...)
 	r.awaitProblem(first, "cannot reach the origin o0")
-	second.suspects.Store("o1", true)
 	r.awaitProblem(second, "cannot reach the origin o1")
+	must(t, errors.Join(context.Cause(well[0]), context.Cause(well[1])))
+	cut.Store(false)
 	r.awaitProblem(first, "")
 }
 
-func TestACacheThatAloneIsCutOffStepsAside(t *testing.T) {
-	r := newRegion(t, shortLease, 1, 1, 1<<30)
-	c, cut := r.startCutOff("cut", r.origins[0])
+func TestACacheConnectsOnlyItsPeersAndOnlyToSources(t *testing.T) {
+	r := newRegion(t, longLease, 1, 2, 1<<30)
+	foreign := r.startCache(&api.Node{Name: "foreign", Region: "r1", CapacityBytes: 1 << 30}, "")
 	r.settle()
-	r.read(r.ownedBy(c, block))
-	r.awaitProblem(c, "cannot reach the origin o0")
-	cut.Store(false)
-	r.awaitProblem(c, "")
+	peer, reader := r.caches["c1"].node.Token(auth.Data), r.Matchmaker.Keys.Input(r.add(1).entry, 0).GetCapability()
+	for i, c := range []struct{ token, target string }{{peer, "o0"}, {peer, "c1"}, {peer, "nobody"}, {reader, "o0"}, {foreign.node.Token(auth.Data), "o0"}} {
+		conn, err := r.Matchmaker.Dialer.Upgrade(t.Context(), api.Role_ROLE_CACHE, r.caches["c0"].node.Address, detourPath+c.target, detourProtocol, c.token)
+		if (err == nil) != (i == 0) {
+			t.Errorf("case %d: %v", i, err)
+		} else if err == nil {
+			conn.Close()
+		}
+	}
 }
 
 func TestAnOriginThatIsSlowToFailIsNotAskedForEachRun(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // Breaking a transfer that is only slow wastes what it has carried, and slows the others
@@ -44,8 +45,10 @@ type upstream struct {
 	node    *node.Node
 	role    api.Role
 	link    *link
+	connect func(ctx context.Context, network, address string) (net.Conn, error)
 	failed  *liveness.Client
-	servers sync.Map // *source, by address
+	paces   *liveness.Judge // the origins' has the region's other caches too
+	servers sync.Map        // *source, by address
 	// awaiting has one request for each file that a server is getting ready.
 	awaiting singleflight.Group
 	costs    costs
@@ -57,9 +60,13 @@ type source struct {
 	reads, blocks atomic.Int64
 }
 
-func newUpstream(n *node.Node, role api.Role, l *link) *upstream {
-	probes := &http.Client{Transport: n.Dialer.Bulk(role)}
-	return &upstream{nearby: semaphore.NewWeighted(nearbyRuns), node: n, role: role, link: l, failed: liveness.NewClient(probes)}
+func (c *Cache) newUpstream(role api.Role) *upstream {
+	probes := c.node.Dialer.Bulk(role)
+	probes.DialContext = c.connect
+	return &upstream{
+		nearby: semaphore.NewWeighted(nearbyRuns), node: c.node, role: role, link: c.link, connect: c.connect, failed: liveness.NewClient(&http.Client{Transport: probes}),
+		paces: liveness.NewJudge(func() outlier.Rule { return liveness.TransferRule(c.node.Directory().Lease()) }),
+	}
 }
 
 // probeSources has the servers that failed probed while the link is idle too, so that the next run need not pass over one that is back.
@@ -89,7 +96,7 @@ func (u *upstream) note(server *api.Node, f content.Fetch, err error, asked time
 	u.costs.note(f.ID, server, err, took)
 	switch {
 	case errors.Is(err, errStuck) && f.Count == 0: // one slow file says nothing of a server that sends others
-	case err == nil, local(err), errors.Is(err, content.ErrUnavailable), errors.Is(err, content.ErrDelayed):
+	case err == nil, local(err), errors.Is(err, liveness.ErrSlow), errors.Is(err, content.ErrUnavailable), errors.Is(err, content.ErrDelayed):
 	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
 		u.failed.Avoid(server.GetAddress(), 8*f.Patience)
 	case u.role == api.Role_ROLE_ORIGIN && took >= slowFailure && !errors.Is(err, liveness.ErrSilent): // and so may this
@@ -107,7 +114,7 @@ func (u *upstream) source(address string) *source {
 		t.Protocols.SetHTTP2(true)
 		t.HTTP2, t.MaxConnsPerHost = &http.HTTP2Config{MaxReadFrameSize: 2 * content.BatchBlocks * content.BlockSize}, 1
 		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-			conn, err := u.node.Dialer.DialContext(ctx, network, address)
+			conn, err := u.connect(ctx, network, address)
 			if err != nil {
 				return nil, err
 			}

@@ -2,10 +2,12 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -25,10 +27,20 @@ func (c *Cache) tell(ctx context.Context) error {
 	tick := time.NewTicker(statsEvery)
 	defer tick.Stop()
 	last := &api.TellRequest{}
-	var told time.Time
+	var told, offered time.Time
+	var replaced bool
 	for reset := true; ctx.Err() == nil; {
-		// Silence makes the leader send its orders to the cache that stands in.
 		for c.unfit() && ctx.Err() == nil {
+			if time.Since(offered) > c.node.Directory().Lease()/6 {
+				aside := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq(), Aside: true}
+				if offered, replaced = time.Now(), persist(ctx, c, 0, leader.Tell, aside).GetReplaced(); replaced {
+					reset = true
+					c.stager.obey(&api.OrdersResponse{Reset_: true})
+				}
+			}
+			if !replaced && errors.Is(context.Cause(c.fitness.whileWell()), content.ErrAside) {
+				break // it may be the region's last, and still serves what it holds
+			}
 			<-tick.C
 		}
 		reset = reset || c.Blocks.Regrouped()

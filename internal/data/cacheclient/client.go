@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -16,6 +17,7 @@ import (
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // maxCorrupt is how many rounds of the caches in a row may end in wrong bytes before a read fails.
@@ -42,6 +44,8 @@ type Client struct {
 	failed    *liveness.Client
 	referrals referrals
 	site      siteCaches
+	paces     *liveness.Judge
+	sampling  atomic.Bool
 }
 
 // ErrUnreachable is the error of a read that every cache of the region has kept failing.
@@ -54,7 +58,8 @@ func New(dialer *dial.Dialer, region string, directory func() *api.Directory) *C
 	reach := func(role api.Role) (*sealed.Client, *liveness.Client) {
 		return sealed.NewClient(dialer, role), liveness.NewClient(&http.Client{Transport: dialer.Bulk(role)})
 	}
-	c := &Client{region: region, directory: directory, site: siteCaches{costs: map[string]cost{}}}
+	c := &Client{region: region, directory: directory}
+	c.paces = liveness.NewJudge(func() outlier.Rule { return liveness.TransferRule(directory().Lease()) })
 	c.caches, c.failed = reach(api.Role_ROLE_CACHE)
 	c.site.client, c.site.failed = reach(api.Role_ROLE_SITE_CACHE)
 	return c
@@ -121,6 +126,8 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 			if corrupt == maxCorrupt {
 				return fmt.Errorf("read %s: %w", entry.GetPath(), err)
 			}
+		case errors.Is(err, content.ErrAside): // it waits for its origin, as a cache that sends heartbeats does
+			deadline = time.Time{}
 		case deadline.IsZero():
 			deadline = time.Now().Add(cmp.Or(c.GiveUp, giveUpAfter*Patience(c.directory())))
 		case time.Now().After(deadline):
@@ -144,17 +151,14 @@ func (c *Client) round(ctx context.Context, r *read) error {
 	id := req.GetInput().GetFile().GetId()
 	caches := content.Owners(id, d.Servers(api.Role_ROLE_CACHE, c.region))
 	referred := c.referrals.reorder(id, caches)
-	err, denial := errNoCache, error(nil)
-	for i, cache := range c.failed.Prefer(caches, Patience(d)) {
+	err, denial, aside := errNoCache, error(nil), error(nil)
+	caches = c.failed.Prefer(c.paces.Prefer(caches, outlier.Slow, func(_, other *api.Node) bool { return !other.GetDraining() }), Patience(d))
+	for i, cache := range caches {
 		before := r.at
 		r.fetch.Address, r.fetch.Patience = cache.GetAddress(), Patience(d)
 		req.First, req.Count = content.Span(r.at, r.end-r.at)
 		req.MayRefer = !referred && i == 0 && len(caches) > 1
-		if len(c.own(d)) > 0 {
-			err = c.timed(ctx, c.caches, "", d, r)
-		} else {
-			err = c.caches.Do(ctx, r.fetch, r.deliver)
-		}
+		err = c.timed(ctx, c.caches, cache, caches[i+1:], r)
 		if errors.Is(err, sealed.ErrBusy) && req.GetMayRefer() {
 			c.referrals.add(id)
 			return c.round(ctx, r)
@@ -167,14 +171,17 @@ func (c *Client) round(ctx context.Context, r *read) error {
 			return err
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
-		if r.at == before || errors.Is(err, liveness.ErrSilent) {
+		if errors.Is(err, content.ErrAside) {
+			aside = err
+		}
+		if r.at == before && !errors.Is(err, liveness.ErrSlow) || errors.Is(err, liveness.ErrSilent) {
 			c.failed.Avoid(cache.GetAddress(), 0)
 		}
 		if r.at > before {
 			return err
 		}
 	}
-	return cmp.Or(denial, err)
+	return cmp.Or(denial, aside, err)
 }
 
 // read is one Copy, with the bytes [at, end) still to come.

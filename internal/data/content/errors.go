@@ -19,11 +19,13 @@ var (
 	ErrBadRequest = errors.New("bad request")
 	// ErrDelayed answers a Request with MayDelay: the file is not ready, and a request for no blocks will say when it is.
 	ErrDelayed = errors.New("file is not ready")
+	// ErrAside says that a cache cannot reach a source or any peer. Another cache may, and otherwise the reader is to wait and ask again.
+	ErrAside = errors.New("the cache has stepped aside")
 )
 
 // Permanent reports whether err belongs to a class that asking the same server again will not cure.
 func Permanent(err error) bool {
-	return Status(err) != http.StatusServiceUnavailable && !errors.Is(err, ErrDelayed)
+	return Status(err) != http.StatusServiceUnavailable && !errors.Is(err, ErrDelayed) && !errors.Is(err, ErrAside)
 }
 
 type class struct {
@@ -31,13 +33,14 @@ type class struct {
 	err    error
 }
 
-func classes() [5]class {
+func classes() [6]class {
 	return [...]class{
 		{http.StatusGone, ErrUnavailable},
 		{http.StatusUnprocessableEntity, ErrCorrupt},
 		{http.StatusForbidden, ErrDenied},
 		{http.StatusBadRequest, ErrBadRequest},
 		{http.StatusTooEarly, ErrDelayed},
+		{http.StatusMisdirectedRequest, ErrAside},
 	}
 }
 

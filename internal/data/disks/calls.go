@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"example.org/tess/internal/platform/outlier"
 )
 
 // fullDepth is how many calls at once are taken to use all of a disk. A hard disk needs one and flash about this many,
@@ -23,9 +25,7 @@ type calls struct {
 	seeks      atomic.Bool
 	recentBusy time.Duration
 	recentWork float64
-	// These are since the last look.
-	busy time.Duration // with any out
-	work float64       // a call counts one, and so does a MiB
+	pace       outlier.Pace // since it was last taken
 	// ages counts those that are out, by the look before which they began. The oldest takes in all before it.
 	ages  [hungLooks + 2]int
 	looks int
@@ -34,7 +34,8 @@ type calls struct {
 func (c *calls) account() {
 	now := time.Now()
 	if took := now.Sub(c.since); c.out > 0 {
-		c.busy, c.full = c.busy+took, c.full+took*time.Duration(min(c.out, fullDepth))/fullDepth
+		c.pace = c.pace.Plus(outlier.Pace{Busy: took, Waited: took * time.Duration(c.out)})
+		c.full += took * time.Duration(min(c.out, fullDepth)) / fullDepth
 		c.recentBusy += took
 	}
 	c.since = now
@@ -54,8 +55,8 @@ func (c *calls) do(depth int, call func() (bytes int64)) {
 	c.account()
 	c.out -= depth
 	c.ages[min(c.looks-began, len(c.ages)-1)]--
-	work := 1 + float64(bytes)/(1<<20)
-	if c.work, c.recentWork = c.work+work, c.recentWork+work; c.recentBusy > 2*seekWindow {
+	c.pace = c.pace.Plus(outlier.Pace{Calls: 1, Bytes: bytes})
+	if c.recentWork += 1 + float64(bytes)/(1<<20); c.recentBusy > 2*seekWindow {
 		c.seeks.Store(float64(c.recentBusy) > c.recentWork*float64(seekCost))
 		c.recentBusy, c.recentWork = c.recentBusy/2, c.recentWork/2
 	}
@@ -69,16 +70,22 @@ func (c *calls) takeFull() (full time.Duration) {
 	return full
 }
 
-// look returns what the disk has done since the last look, and whether a call has been out for over hungLooks.
-func (c *calls) look() (busy time.Duration, work float64, hung bool) {
+func (c *calls) takePace() (p outlier.Pace) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.account()
+	p, c.pace = c.pace, outlier.Pace{}
+	return p
+}
+
+// look reports whether a call has been out for over hungLooks.
+func (c *calls) look() (hung bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	const oldest = len(c.ages) - 1
 	c.ages[oldest] += c.ages[oldest-1]
 	copy(c.ages[1:oldest], c.ages[:])
 	c.ages[0] = 0
 	c.looks++
-	busy, work, c.busy, c.work = c.busy, c.work, 0, 0
-	return busy, work, c.ages[oldest] > 0
+	return c.ages[oldest] > 0
 }

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/blockstore"
-	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/diskturns"
 )
 
@@ -21,9 +20,7 @@ const (
 	leastPatience = 10 * time.Second
 	// hungLooks is how many looks that patience is counted in, so that a process which was frozen does not blame its disk.
 	hungLooks = 5
-	// A disk crawls if, for that many looks, it takes longer over a call or a MiB than any sound hard disk, and crawlFactor times as long as another.
-	crawlCost, crawlFactor = 50 * time.Millisecond, 5
-	// One that crawls or loses blocks is tried again after so many quarters of a lease, and twice as many each time that it fails again soon.
+	// One that loses blocks is tried again after so many quarters of a lease, and twice as many each time that it fails again soon.
 	firstRest, longestRest = 8, 256
 )
 
@@ -40,7 +37,7 @@ type disk struct {
 	reads, writes, sweeps diskturns.Turns // apart, so that a crowd of readers does not idle the link
 	asking                sync.Mutex      // held while a sweep is asked for, so that its requests stay together
 	calls                 calls
-	cost                  atomic.Int64 // the time for a call or a MiB, at the last look that saw any
+	slow, probing         atomic.Bool
 	promotions
 
 	mu                        sync.Mutex
@@ -110,6 +107,8 @@ func (d *disk) problem() string {
 		return "hangs"
 	case time.Now().Before(d.restEnds):
 		return d.restReason
+	case d.slow.Load():
+		return "is far slower than the others"
 	case d.refusesWrites():
 		return "is full or takes no writes"
 	}
@@ -123,7 +122,7 @@ func (d *disk) follow(inUse bool) {
 	problem := d.problem()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch usable := inUse && !d.hangs && !time.Now().Before(d.restEnds); {
+	switch usable := inUse && !d.hangs && !d.slow.Load() && !time.Now().Before(d.restEnds); {
 	case usable && d.usable.Err() != nil:
 		d.usable, d.giveUp = context.WithCancelCause(context.Background())
 	case !usable && d.usable.Err() == nil:
@@ -183,8 +182,7 @@ func (d *disk) watch(ctx context.Context) {
 	if !d.loaded() {
 		return
 	}
-	var probing atomic.Bool
-	for crawls := 0; ; {
+	for {
 		d.set.regroup()
 		period := max(d.set.cfg.Lease()/2, leastPatience) / hungLooks
 		for due := time.After(period); due != nil; {
@@ -197,34 +195,26 @@ func (d *disk) watch(ctx context.Context) {
 				return
 			}
 		}
-		busy, work, hung := d.calls.look()
-		if work > 0 {
-			d.cost.Store(int64(float64(busy) / work))
-		}
-		if crawls++; hung || busy < period/2 || !d.crawls() {
-			crawls = 0
-		} else if crawls > hungLooks {
-			d.giveRest("is far slower than the others")
-		}
+		hung := d.calls.look()
 		d.mu.Lock()
 		d.hangs = hung
 		refuses := d.refusesWrites()
 		d.mu.Unlock()
-		if refuses && !probing.Swap(true) {
-			go func() { d.noteWrite(d.probe()); probing.Store(false) }()
+		if refuses && !d.probing.Swap(true) {
+			go func() { d.noteWrite(d.probe()); d.probing.Store(false) }()
 		}
 	}
 }
 
-func (d *disk) crawls() bool {
-	cost := d.cost.Load()
-	return cost > int64(crawlCost) && slices.ContainsFunc(d.set.inUse(), func(other *disk) bool {
-		return other.cost.Load() > 0 && cost > crawlFactor*other.cost.Load()
-	})
-}
+const probeSize = 1 << 20
 
-// probe tries a write, since nobody else does on a disk that refuses them. If a crash leaves its file, the next start removes it.
+// probe tries a write, since nobody else does on a disk that is set aside. If a crash leaves its file, the next start removes it.
 func (d *disk) probe() error {
 	path := filepath.Join(d.Dir, "segments", "0-0-0")
-	return errors.Join(os.WriteFile(path, make([]byte, 64*content.BlockSize), 0o600), os.Remove(path))
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_SYNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(make([]byte, probeSize), 0)
+	return errors.Join(err, f.Close(), os.Remove(path))
 }

@@ -19,6 +19,8 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/outlier"
 )
 
 // startWait is how long the disks that have opened wait for the rest.
@@ -41,6 +43,7 @@ type Config struct {
 
 // Set is safe for concurrent use.
 type Set struct {
+	standing
 	cfg                     Config
 	disks, flash            tier
 	saves                   *disk
@@ -91,6 +94,7 @@ func (t *tier) home(id uint64) *disk {
 // Open loads the disks side by side. One that is slow to load joins later, and one that cannot be loaded is left out, unless all are.
 func Open(cfg Config) (*Set, error) {
 	s := &Set{cfg: cfg, changed: make(chan struct{}, 1), asked: map[uint64]*disk{}}
+	s.paces = liveness.NewJudge(func() outlier.Rule { return liveness.MoveRule(cfg.Lease()) })
 	var machine unix.Sysinfo_t
 	if err := unix.Sysinfo(&machine); err != nil {
 		return nil, err
@@ -180,6 +184,7 @@ func (s *Set) Run(ctx context.Context) error {
 	for _, d := range s.all() {
 		running.Go(func() { d.watch(ctx) })
 	}
+	running.Go(func() { s.compare(ctx) })
 	if len(s.flash.all) > 0 {
 		for _, d := range s.disks.all {
 			running.Go(func() { d.promote(ctx) })

@@ -73,7 +73,7 @@ type Fetch struct {
 	File content.File
 	// Patience is the least that the cache may stay silent before Do returns liveness.ErrSilent.
 	Patience time.Duration
-	// Missed, if set, is told the size of the blocks that the cache did not hold when it was asked.
+	// Missed, if set, is told the size of the blocks that the cache did not hold when it was asked, even 0, before any comes.
 	Missed func(bytes int64)
 }
 
@@ -91,6 +91,26 @@ func (c *Client) Do(ctx context.Context, f Fetch, deliver func(Batch) error) err
 		c.silences, c.lastSilence = max(c.recentSilences(), doublings+1), time.Now()
 	}
 	return err
+}
+
+// DoTimed is Do, and ends a timing. That counts the waits for the cache, unless it had to fetch some of the blocks.
+func (c *Client) DoTimed(ctx context.Context, timing *liveness.Timing, f Fetch, deliver func(Batch) error) error {
+	asked, held, missed := time.Now(), false, f.Missed
+	f.Missed = func(bytes int64) {
+		if held = bytes == 0; held {
+			timing.Backdate(time.Since(asked))
+			timing.Resume()
+		} else if missed != nil {
+			missed(bytes)
+		}
+	}
+	return timing.End(c.Do(ctx, f, func(b Batch) error {
+		if held {
+			timing.Pause(int64(len(b.Data)))
+			defer timing.Resume()
+		}
+		return deliver(b)
+	}))
 }
 
 func (c *Client) doublings() int {

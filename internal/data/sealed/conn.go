@@ -55,7 +55,7 @@ func (c *conn) ask(f Fetch, room *room) (*receiver, error) {
 	if message[0] == kindWideFile {
 		missed *= content.WideBlocks
 	}
-	if missed > 0 && f.Missed != nil {
+	if f.Missed != nil {
 		f.Missed(min(missed*content.BlockSize, file.Size))
 	}
 	first := f.Request.GetFirst()
