@@ -92,6 +92,15 @@ groups:
           action: >-
             `tess grid --check` names it and the cause. A region with no relay runs nothing; one with no cache,
             or a grid with no origin, makes jobs wait for data.
+      - alert: TessSlowServer
+        expr: max by (server) (max_over_time(tess_grid_slow_server[2m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A server is far slower than its peers, and others go around it.
+          action: >-
+            `tess grid --check` says who does. If they are all in one region, look at the network between them;
+            otherwise at the server's disks, link and load. It is taken back by itself.
       - alert: TessDeliveriesDelayed
         expr: max(tess_deliveries_delayed) > 0
         for: 1h

@@ -12,6 +12,7 @@ import (
 // hearTrouble takes what p says of its own health, and of how that holds up its attempts.
 func (r *reconciler) hearTrouble(p *pilot) {
 	trouble := p.request.GetTrouble()
+	r.health.HearSlow(&p.health, slices.DeleteFunc(slices.Clone(p.request.GetFindsSlow()), func(name string) bool { return r.dir.Node(name) == nil }))
 	for _, id := range r.health.Hear(&p.health, trouble) {
 		for _, a := range r.pilots[id].attempts {
 			if r.health.Reprieve(&a.stall) {

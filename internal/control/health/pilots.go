@@ -43,12 +43,14 @@ type Grid struct {
 	log           *slog.Logger
 	sites         map[string]*site
 	troubled      map[*Pilot]bool
+	slow          map[string]map[uint64]float64 // when each pilot last named a server
+	slowCounted   float64
 	storesHealing float64 // until when a pilot that regains the stores brings no news
 }
 
 // New returns a grid of which nothing is known.
 func New(log *slog.Logger) *Grid {
-	return &Grid{log: log, sites: map[string]*site{}, troubled: map[*Pilot]bool{}}
+	return &Grid{log: log, sites: map[string]*site{}, troubled: map[*Pilot]bool{}, slow: map[string]map[uint64]float64{}}
 }
 
 func (g *Grid) site(name string) *site {

@@ -3,6 +3,7 @@ package matchmaker
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,7 +103,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	found.stranded = o.stranded(ctx, state.Nodes)
 	found.troubles = o.members.Troubles()
 	found.policy = placement.Of(o.node.Directory())
-	state.Leader, state.Warnings = found.group.Leader, append(state.Warnings, findWarnings(state.Nodes, found.policy)...)
+	state.Leader, state.Warnings = found.group.Leader, slices.Concat(state.Warnings, findWarnings(state.Nodes, found.policy), slowWarnings(state))
 	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil
 }
 
@@ -118,6 +119,7 @@ func problemsDesc() *prometheus.Desc {
 func (o *overview) Describe(descs chan<- *prometheus.Desc) {
 	descs <- leaderDesc()
 	descs <- problemsDesc()
+	descs <- slowDesc()
 }
 
 // Collect implements prometheus.Collector.
@@ -125,8 +127,9 @@ func (o *overview) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
 	defer cancel()
 	leading := 0.0
-	if _, problems, err := o.inspect(ctx, reading{}); err == nil {
+	if state, problems, err := o.inspect(ctx, reading{}); err == nil {
 		leading = 1
+		collectSlow(state, metrics)
 		counts := map[check]float64{}
 		for _, p := range problems {
 			counts[p.check]++

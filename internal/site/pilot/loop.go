@@ -144,7 +144,7 @@ func (l *loop) ask(ctx context.Context) {
 		}
 		req.Peeked = append(req.Peeked, answer)
 	}
-	l.peeks = nil
+	l.peeks, req.FindsSlow = nil, l.findsSlow()
 	l.health.describe(req)
 	l.custody.Amend(req, l.free)
 	fit(req)

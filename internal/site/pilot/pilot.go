@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -92,6 +93,7 @@ type Pilot struct {
 
 	uplink      *uplink
 	runner      *job.Runner
+	caches      *cacheclient.Client
 	stores      *storeclient.Client
 	outbox      *storeclient.Outbox
 	checkpoints *checkpoint.Client
@@ -171,7 +173,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	data.caches.Site = p.uplink.site
-	p.stores, p.checkpoints = data.stores, data.checkpoints
+	p.caches, p.stores, p.checkpoints = data.caches, data.stores, data.checkpoints
 	site, _ := auth.Peek(p.cfg.Invitation.GetToken()) // the grid has just accepted it
 	p.outbox = storeclient.NewOutbox(p.stores, site.GetName(), p.notice.came)
 	if err := p.watchHealth(ctx); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/relayconn"
 )
 
@@ -25,6 +26,7 @@ type uplink struct {
 	grid         api.GridClient
 	toGrid       *http.Client
 	relayConns   *relayconn.Client
+	paces        *liveness.Judge
 
 	mu       sync.Mutex
 	session  string
@@ -48,6 +50,7 @@ func newUplink(cfg Config) (*uplink, error) {
 		return nil, err
 	}
 	u := &uplink{dialer: dialer, name: cfg.Name, relayConns: relayconn.NewClient(dialer, relayconn.Silence)}
+	u.paces = liveness.NewJudge(u.relayRule)
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
@@ -216,7 +219,7 @@ func (u *uplink) sync(ctx context.Context, address string, req *api.SyncRequest,
 		u.abandon(address)
 		late()
 	})
-	resp, err := u.relayConns.Sync(ctx, address, u.token(), req)
+	resp, err := u.timedSync(ctx, address, req)
 	switch {
 	case !overdue.Stop():
 	case err != nil || resp.GetLeaderSilent():
