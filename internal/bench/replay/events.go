@@ -85,13 +85,15 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 				_ = p.do(func() error { p.resume(); return nil })
 			}
 		}
-	case move.Action != scenario.Partition && move.Action != scenario.Throttle:
+	case move.Action != scenario.Partition && move.Action != scenario.Throttle && move.Action != scenario.Slow:
 	case m.gate != nil && cutsPilots(move):
 		undo = m.gate.Cut(move.Nodes, move.OneWay)
 	case m.network == nil:
 		fault.Error = "left to whoever shapes the network"
 	case move.Action == scenario.Partition:
 		undo = m.network.Cut(withStores(&m.scenario.Topology, move), move.OneWay)
+	case move.Action == scenario.Slow:
+		undo = m.network.Slow(move.Nodes, move.BytesPerS)
 	default:
 		m.network.Throttle(move.Kind, move.Target, move.Factor)
 	}

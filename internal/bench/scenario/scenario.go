@@ -220,6 +220,7 @@ func (j *Job) Work() float64 { return j.ComputeS * float64(j.Cores) }
 
 // Actions of events. Throttle multiplies a rate by Factor, for DurationS or else from then on:
 // a region's or a site's link, a cache's serving, a store's intake or an origin's egress.
+// Slow holds all that a server sends, and all that it is sent, to BytesPerS for DurationS.
 const (
 	Kill      = "kill"
 	Reclaim   = "reclaim"
@@ -230,6 +231,7 @@ const (
 	Rollback  = "rollback"
 	Corrupt   = "corrupt"
 	Throttle  = "throttle"
+	Slow      = "slow"
 )
 
 // Kinds of an event's target.
@@ -272,6 +274,7 @@ type Event struct {
 	DurationS float64  `json:"duration_s,omitempty"`
 	OneWay    bool     `json:"one_way,omitempty"`
 	Factor    float64  `json:"factor,omitempty"`
+	BytesPerS float64  `json:"bytes_per_s,omitempty"`
 }
 
 // Notice is how long after a reclaim event its target is killed.

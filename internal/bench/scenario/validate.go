@@ -77,13 +77,16 @@ func (s *Scenario) Validate() error {
 			return fmt.Errorf("the jobs of task %q differ in their slices", t.Name)
 		}
 	}
-	actions := []string{Kill, Reclaim, Join, Pause, Partition, Wipe, Rollback, Corrupt, Throttle}
+	actions := []string{Kill, Reclaim, Join, Pause, Partition, Wipe, Rollback, Corrupt, Throttle, Slow}
 	for _, e := range s.Events {
 		if !slices.Contains(actions, e.Action) {
 			return fmt.Errorf("the event at %g s has the action %q; known ones are %v", e.TimeS, e.Action, actions)
 		}
 		if err := n.need(e.Kind, e.Target, "events.jsonl"); err != nil {
 			return err
+		}
+		if e.Action == Slow && (e.DurationS <= 0 || e.BytesPerS < 1 || slices.Contains([]string{KindPilot, KindSite, KindRegion}, e.Kind)) {
+			return fmt.Errorf("the slow event at %g s needs a server as its target, a duration_s, and bytes_per_s of 1 or more", e.TimeS)
 		}
 		if e.Action == Throttle && e.DurationS > 0 && e.Factor <= 0 {
 			return fmt.Errorf("the throttle at %g s needs a factor above 0; a partition stops all traffic", e.TimeS)

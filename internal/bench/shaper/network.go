@@ -41,11 +41,18 @@ type cut struct {
 	oneWay bool // only what leaves the set
 }
 
+// A card limits all the traffic of some hosts.
+type card struct {
+	hosts   []string
+	in, out pacer
+}
+
 // conditions is immutable. changed is closed when newer ones replace it.
 type conditions struct {
 	unlimited bool
 	frozen    bool
 	cuts      []*cut
+	cards     []*card
 	changed   chan struct{}
 }
 
@@ -122,7 +129,7 @@ func (n *Network) change(edit func(*conditions)) {
 	defer n.mu.Unlock()
 	old := n.now.Load()
 	next := *old
-	next.cuts, next.changed = slices.Clone(old.cuts), make(chan struct{})
+	next.cuts, next.cards, next.changed = slices.Clone(old.cuts), slices.Clone(old.cards), make(chan struct{})
 	edit(&next)
 	n.now.Store(&next)
 	close(old.changed)
@@ -155,6 +162,15 @@ func (n *Network) Cut(hosts []string, oneWay bool) (heal func()) {
 	n.change(func(now *conditions) { now.cuts = append(now.cuts, c) })
 	return func() {
 		n.change(func(now *conditions) { now.cuts = slices.DeleteFunc(now.cuts, func(o *cut) bool { return o == c }) })
+	}
+}
+
+// Slow holds what the hosts send, and what they are sent, to so many bytes a second.
+func (n *Network) Slow(hosts []string, rate float64) (heal func()) {
+	c := &card{hosts: hosts, in: pacer{rate: rate}, out: pacer{rate: rate}}
+	n.change(func(now *conditions) { now.cards = append(now.cards, c) })
+	return func() {
+		n.change(func(now *conditions) { now.cards = slices.DeleteFunc(now.cards, func(o *card) bool { return o == c }) })
 	}
 }
 
@@ -228,6 +244,19 @@ func (n *Network) roundTripMs(a, b Host) float64 {
 	default:
 		return local + n.links[a.Region].region.RTTMs[n.topology.ControlAt]
 	}
+}
+
+// links returns the path's pacers, and those of the slow hosts at its ends.
+func (p *path) links() []*pacer {
+	links := slices.Clip(p.pacers)
+	for _, c := range p.network.now.Load().cards {
+		if slices.Contains(c.hosts, p.from.Name) {
+			links = append(links, &c.out)
+		} else if slices.Contains(c.hosts, p.to.Name) {
+			links = append(links, &c.in)
+		}
+	}
+	return links
 }
 
 func (p *path) blocked(c *conditions) bool {

@@ -195,7 +195,7 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 			room = pk.buffer[:]
 		}
 		if !p.network.now.Load().unlimited || p.network.now.Load().frozen {
-			for _, link := range way.pacers {
+			for _, link := range way.links() {
 				room = room[:min(len(room), link.turnBytes())]
 			}
 		}
@@ -233,12 +233,12 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 // cross waits for n bytes to pass every link of the path, and counts them. It returns how much too late it woke.
 func (p *path) cross(n int, owed time.Duration) (late time.Duration) {
 	var sent time.Time
-	for _, link := range p.pacers {
+	for _, link := range p.links() {
 		if t := link.book(n, owed); t.After(sent) {
 			sent = t
 		}
 	}
-	if len(p.pacers) > 0 {
+	if !sent.IsZero() {
 		time.Sleep(time.Until(sent))
 		late = time.Since(sent)
 	}

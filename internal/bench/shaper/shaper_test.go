@@ -257,3 +257,17 @@ func TestEachPathPassesTheLimitsOnItsWay(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowHostIsSlowToAllUntilItHeals(t *testing.T) {
+	f := newFixture(t)
+	heal := f.Slow([]string{"a0"}, 100_000)
+	for _, pairs := range [][][2]string{{{"a0", "control"}, {"a0", "a1"}}, {{"control", "a0"}, {"a1", "a0"}}} {
+		if took := f.download(25_000, pairs...); took < 450*time.Millisecond {
+			t.Errorf("%v carried half a second's bytes in %v", pairs, took)
+		}
+	}
+	heal()
+	if links := f.path(f.byName["a0"], f.byName["a1"]).links(); len(links) > 0 {
+		t.Error("it is still limited")
+	}
+}

@@ -41,7 +41,7 @@ func (w *world) move(m scenario.Move) {
 // modelled reports whether all of an event's effect is in the model.
 func (w *world) modelled(e scenario.Event) bool {
 	if w.extended && e.Kind != scenario.KindRelay {
-		return e.Action != scenario.Corrupt && e.Action != scenario.Rollback
+		return e.Action != scenario.Corrupt && e.Action != scenario.Rollback && e.Action != scenario.Slow
 	}
 	switch e.Kind {
 	case scenario.KindPilot, scenario.KindSite:
