@@ -8,6 +8,6 @@
 
 **Fix.** A cache that no fit peer can stand in for recalls those that are only cut off. One that reaches the server comes back, so they take turns.
 
-**Test.** `cache.TestACacheThatIsCutOffComesBackForAPeerThatIsToo`.
+**Test.** `cache.TestCachesThatAreCutOffFromDifferentOriginsFetchThroughEachOther`. [Detours](../cut-off-caches.md) have since replaced the turns.
 
 **Cost.** While both origins are needed, files change owner every lease or two, and are fetched again. A new query, `/v1/reaches/NAME?recall`.

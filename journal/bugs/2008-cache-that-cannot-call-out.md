@@ -6,8 +6,8 @@
 
 **Cause.** A cache stepped aside only once a peer had told it that it reached the source, and for that it had to call the peer.
 
-**Fix.** A cache that misses a source and gets no answer from any peer also steps aside if a peer's probes still arrive, or if no origin or store answers it.
+**Fix.** A cache that misses a source and gets no answer from any peer [lets its readers and the leader find out](../cut-off-caches.md) whether another does better.
 
-**Test.** `cache.TestACacheThatCannotCallOutStepsAside`, `cache.TestACacheThatOnlyItsReadersReachStepsAside`, `cache.TestACacheThatNoOtherCanReplaceWaitsForItsOrigin`.
+**Test.** `cache.TestACacheThatCannotCallOutStepsAside`, `cache.TestAReaderLeavesACacheThatIsCutOffFromItsPeerAndOneOrigin`, `cache.TestACacheThatNoOtherCanReplaceWaitsForItsOrigin`.
 
-**Cost.** Where a region's way out is down and so are all its caches but one, reads of cold files fail after five leases, and their jobs run again. A cache that is cut both ways from its peers and from one source, and reaches another, cannot tell that from their being down, and still waits.
+**Cost.** Where an origin is down and so are all of a region's caches but one, a reader of release 0.6 gives up after five leases, and its job runs again.

@@ -6,8 +6,6 @@
 
 **Cause.** Each of three looks probed the suspects one after another.
 
-**Fix, in part.** A look probes them all at once, which brings the case from 8.4 leases to 5.4.
+**Fix.** Probing all at once brought the case from 8.4 leases to 5.4. Now the cache [connects through a peer](../cut-off-caches.md), and it takes 2.4.
 
-**Still open.** The looks begin only when a fetch has tried every source of its file, for a quarter of a lease each. Beginning at the first failure would have caches recall each other for servers that neither needs, so that was not done. Only time is lost.
-
-**Test.** `cache.TestManySilentSourcesDoNotDelaySteppingAside`, and for the rest `known-issues/2011-cut-off-cache-is-slow-to-step-aside.py`.
+**Test.** `cache.TestManySilentSourcesDoNotDelayARead`.

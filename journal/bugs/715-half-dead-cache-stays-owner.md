@@ -8,6 +8,6 @@
 
 **Fix.** A cache steps aside when a call to its disk does not return, or when a server that it needs answers a peer and not itself. It then fails its probes, stops reporting, sends its waiting readers on, and names the cause in the check.
 
-**Test.** `cache.TestACacheWhoseDiskHangsStepsAside`, `cache.TestACacheThatAloneIsCutOffStepsAside`.
+**Test.** `cache.TestACacheWhoseDiskHangsStepsAside`, `cache.TestCachesThatAreCutOffFromDifferentOriginsFetchThroughEachOther`.
 
 **Cost.** Two atomic additions for each call to the disk; not measured. A new request between caches, `/v1/reaches/`, made only while a source is out of reach. A cache that steps aside gives up all its files, even if only one source is cut off.

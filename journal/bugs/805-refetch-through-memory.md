@@ -14,10 +14,11 @@ A relay with no leader keeps its record on disk, and removes that copy before it
 
 **Cost.** That of 1468, and the relay's file `handed.v1`. The first binding after an outage waits for its removal.
 
-**Still open.** Beside pins. Nothing passes through memory there: each reader evicts the file's own blocks from the 6 MB that the pins leave, as it would with a file larger than the cache.
+**Beside pins.** Each reader evicted the file's oldest blocks, which the next needed first, and memory stood idle. Now such a file fills the memory, and then gives up what lies behind its reader (`TestBesidePinsOnlyWhatFitsNowhereIsFetchedAgain`).
+Six readers cost 1.47 copies. Most of that gain is the memory, which is 256 MiB however large the disk; on a large cache only the order counts. A first version spared the file at the cost of files of a higher rank, which an older test caught.
 When pins and the file exceed disk and memory together, a second reader must evict a bound job's block, fetch again, or wait for a pin to go.
 Waiting was tried. A reader whose own file is pinned, and which reads a block twice, then waits for ever. If only readers of unpinned files waited,
 a second `tess cat` would hang for as long as the jobs run, and for ever if a job waits for that reader. That is worse than the refetch, and was not built.
 
-With no leader, it also remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound: a relay that is down may have handed out any.
+**Still open.** With no leader, it remains when a relay of the region cannot tell what it has handed out. The cache then cannot know which blocks are bound: a relay that is down may have handed out any.
 It must risk a bound job's blocks (1468), stop running jobs until a leader returns, or fetch again. It fetches again.
