@@ -1,4 +1,4 @@
-"""How soon a map's first partial result comes on a busy grid, and what early results cost: preview.py FOLDER [SLOTS]"""
+"""How soon a map's first partial result comes on a busy grid, and what that costs: preview.py FOLDER off|on|watched"""
 
 import statistics
 import sys
@@ -66,21 +66,18 @@ def trivial(preview: bool) -> float:
     return time.monotonic() - began
 
 
-def main(folder: str, slots: str = "8") -> None:
+def main(folder: str, mode: str) -> None:
     warnings.simplefilter("ignore")
+    preview = mode != "off"
     setting.prepare(Path(folder), [*DATASETS, TINY])
-    with setting.grid([*DATASETS, TINY], 2, int(slots) // 2):
-        for preview in (False, True):
-            print(f"{preview=}: a trivial map {statistics.median(trivial(preview) for _ in range(3)):.2f} s")
-            print(f"{preview=}: all", whole(preview=preview))
-        print("watched: all", whole(watch=True))
-        print("1%:", whole(sample=0.01))
+    with setting.grid([*DATASETS, TINY], pilots=2, slots=2):
+        print(f"{mode}: a trivial map {statistics.median(trivial(preview) for _ in range(3)):.2f} s")
+        print(f"{mode}: all", whole(mode == "watched", preview=preview))
+        print(f"{mode}: 1%", whole(sample=0.01, preview=preview))
         # Every slot is taken, and one comes free each second or so.
-        sleep = f"sleep $(({int(slots) // 2} + $0 * 5 % {int(slots) + 1}))"
-        tess.submit(["sh", "-c", sleep, "{job}"], count=10_000)
-        time.sleep(int(slots) / 2)
-        for preview in (False, True, True):
-            print(f"{preview=}: first look on a busy grid", first_looks(preview))
+        tess.submit(["sh", "-c", "sleep $((2 + $0 * 3 % 5))", "{job}"], count=10_000)
+        time.sleep(2.5)
+        print(f"{mode}: first look on a busy grid", first_looks(preview))
 
 
 if __name__ == "__main__":

@@ -146,6 +146,9 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 		finished.Output, finished.Part = report.GetStored().GetSize(), report.GetPart().GetSize()
 		finished.PartLeft = report.GetPart().GetRegion() != a.pilot.region
 	}
+	if a.task.Preview && report.GetPart() != nil && report.GetUsage().GetEntries() == 0 {
+		r.sched.Barren(a.id)
+	}
 	r.sched.End(a.id, finished)
 	r.log(op, func(bool) {
 		if r.attempts[a.id] == a { // the log was busy

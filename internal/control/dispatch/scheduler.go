@@ -9,6 +9,7 @@ import (
 
 // fleetScheduler is the reconciler's side.
 type fleetScheduler interface {
+	Barren(id schedule.AttemptID)
 	GiveWay(id schedule.AttemptID) float64
 	pilotEvents
 	attemptEvents

@@ -7,3 +7,10 @@ func (s *Scheduler) GiveWay(id AttemptID) float64 {
 	}
 	return 0
 }
+
+// Barren says that a piece, which is about to end, had no entries.
+func (s *Scheduler) Barren(id AttemptID) {
+	if v := s.runs[id]; v != nil {
+		v.Job.Task.Spread.Barren(v.Job)
+	}
+}

@@ -68,4 +68,10 @@ func TestANewDatasetTakesTheSlotThatAnUrgentJobOfItsTaskHasWon(t *testing.T) {
 	if next := g.match()[0].ID.Job; next != 2 {
 		t.Errorf("job %d is next", next)
 	}
+	last := g.running[0].ID
+	before := g.GiveWay(last)
+	g.runs[last].Job.End = 100 // so that it can be cut
+	if g.Barren(last); before != 0 || g.GiveWay(last) != 25 {
+		t.Error("a piece with no entries has begun its dataset")
+	}
 }

@@ -13,6 +13,7 @@ type Spread struct {
 
 	cells    uint64    // that have begun
 	datasets []dataset // that have been in the window, by their first jobs
+	barren   int       // pieces that had no entries, up to one for each dataset
 	searched int       // waiting jobs, in all
 	begun    int       // of those
 }
@@ -96,6 +97,17 @@ func (s *Spread) Begin(j *Job) {
 	}
 }
 
+// Barren notes that j had no entries, so that its dataset has yet to begin.
+func (s *Spread) Barren(j *Job) {
+	if s == nil {
+		return
+	}
+	if at := s.datasetOf(j.ID.Job); at >= 0 && s.datasets[at].begun && s.barren < len(s.datasets) {
+		s.datasets[at].begun = false
+		s.begun, s.barren = s.begun-1, s.barren+1
+	}
+}
+
 // MaySearch reports whether t is still so young that its waiting jobs are searched for the most novel, and counts that work.
 func (t *Task) MaySearch() bool {
 	const mostSearched = 1_000_000
@@ -111,7 +123,7 @@ func (t *Task) MaySearch() bool {
 func (j *Job) GiveWay() float64 {
 	const forDataset, forFiles = 25, 100
 	t, s := j.Task, j.Task.Spread
-	if s == nil || len(t.Waiting) == 0 && t.Begun >= 4 || t.Begun > len(s.datasets)+8 {
+	if s == nil || len(t.Waiting) == 0 && t.Begun >= 4 || t.Begun > len(s.datasets)+s.barren+8 {
 		return 0
 	}
 	if s.begun < len(s.datasets) {
