@@ -62,6 +62,8 @@ type region struct {
 	out      *pipe // for outputs, at what the link has left
 	stores   []*store
 	cutUntil float64
+	island   *island // while it is cut off for long
+	stock    []schedule.JobID
 	backlog  float64 // bytes of demand
 	parts    float64 // bytes of steps' outputs that are coming in, ahead of all else
 	outbound float64 // when the link has sent the outputs given to it

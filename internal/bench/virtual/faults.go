@@ -59,6 +59,10 @@ func (w *world) moveExtended(m scenario.Move) {
 	case scenario.KindRegion:
 		if r := w.byName[m.Target]; silences(m.Event) {
 			r.cutUntil = max(r.cutUntil, w.now+m.DurationS)
+			if m.Action == scenario.Partition && m.DurationS >= regionSilence*w.lease && r.island == nil {
+				maroon(w, r, m.DurationS)
+				return
+			}
 			for _, c := range r.caches {
 				w.silenceCache(c, cacheSilence*w.lease, m.DurationS)
 			}
@@ -103,12 +107,12 @@ func (w *world) unheard(p *pilot, m scenario.Move) bool {
 	case m.DurationS < patience:
 		return m.Action == scenario.Partition || p.cuts > 0
 	default:
-		if p.cuts++; p.id != 0 {
+		if p.cuts++; p.id != 0 && patience == w.lease { // or it is on an island
 			c := w.stop(p, false)
 			w.after(patience, func() { w.lose(c) })
 		}
 		w.after(m.DurationS, func() {
-			if p.cuts--; p.cuts == 0 && p.running {
+			if p.cuts--; p.cuts == 0 && p.running && p.id == 0 {
 				w.join(p)
 			}
 		})

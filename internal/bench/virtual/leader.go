@@ -69,30 +69,24 @@ func (w *world) lead() {
 		}
 	}
 	for _, r := range w.regions {
-		r.staging = nil
-		clear(r.ranks)
-		for _, c := range r.up {
-			w.sched.AddCache(c.name, r.name)
-			w.sched.SetTraffic(c.name, c.traffic())
-			w.tellServing(c)
-			var all []*replica
-			c.each(func(held *replica) { all = append(all, held) })
-			for _, held := range all {
-				held.rerank(schedule.Ordinary)
-				w.selections.tell(held)
-			}
+		if r.island == nil {
+			tellCaches(w, r)
+		} else {
+			w.sched.Stocks().SetAway(r.name, true)
 		}
 	}
 	recallUse(w)
 	for _, listed := range w.Pilots {
 		p := w.pilots[listed.Name]
-		if p.id == 0 {
+		if p.id == 0 || p.region.island != nil {
 			continue
 		}
 		w.sched.SetPilot(p.id, p.machine())
 		for _, a := range p.attempts {
 			spec := w.spec(a.job)
-			spec.ID, spec.Rival = a.id, a.rival()
+			if spec.ID, spec.Rival = a.id, a.rival(); a.id.Handout != 0 {
+				spec.CutFrom = spec.End
+			}
 			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, spec, w.now-a.bound)
 			if a.movable {
 				w.sched.SetMovable(a.id, a.stalledS)
@@ -108,6 +102,23 @@ func (w *world) tellServing(c *cache) {
 			if n.Name == c.name {
 				w.sched.SetServing(c.name, n.ServeBytesPerS)
 			}
+		}
+	}
+}
+
+// tellCaches has a region's caches say what they hold, to a scheduler that does not know them.
+func tellCaches(w *world, r *region) {
+	r.staging = nil
+	clear(r.ranks)
+	for _, c := range r.up {
+		w.sched.AddCache(c.name, r.name)
+		w.sched.SetTraffic(c.name, c.traffic())
+		w.tellServing(c)
+		var all []*replica
+		c.each(func(held *replica) { all = append(all, held) })
+		for _, held := range all {
+			held.rerank(schedule.Ordinary)
+			w.selections.tell(held)
 		}
 	}
 }

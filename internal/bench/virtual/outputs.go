@@ -34,8 +34,7 @@ func (w *world) upload(a *attempt) {
 		w.after(w.Latency, func() {
 			w.report(a)
 			if !central && a.job.Deliver {
-				w.undelivered++
-				pour(bytes, func() { w.undelivered, w.delivered = w.undelivered-1, w.now }, r.out)
+				deliver(w, bytes, r)
 			}
 		})
 		if len(p.uploads) > 0 {
@@ -45,4 +44,9 @@ func (w *world) upload(a *attempt) {
 	if a.flow = pour(bytes, stored, p.site.out, link, stores[0].intake, stores[1].intake); a.flow == nil {
 		stored()
 	}
+}
+
+func deliver(w *world, bytes float64, from *region) {
+	w.undelivered++
+	pour(bytes, func() { w.undelivered, w.delivered = w.undelivered-1, w.now }, from.out)
 }

@@ -45,6 +45,10 @@ func (w *world) observe(a *attempt) {
 		if a.state == over {
 			return
 		}
+		if a.job.twin != nil {
+			w.observe(a)
+			return
+		}
 		reached := a.reached(w.now)
 		usage := schedule.Usage{Computed: a.computedS(reached)}
 		if a.job.Divisible() {
@@ -103,7 +107,11 @@ func (w *world) trim(t schedule.Trim) {
 	w.after(w.Latency/2, func() {
 		w.sched.Trimmed(t.ID, end)
 		if rest != nil {
-			w.after(w.Latency/2, func() { w.sched.Offer(w.spec(rest)) })
+			w.after(w.Latency/2, func() {
+				if rest.waiting { // or a handout has committed the job
+					w.sched.Offer(w.spec(rest))
+				}
+			})
 		}
 	})
 }

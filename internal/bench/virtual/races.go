@@ -55,7 +55,7 @@ func (r referee) remedy() {
 
 func (r referee) rival(id schedule.AttemptID) (schedule.Job, bool) {
 	a := r.attempts[id]
-	if a == nil || a.job.raced >= retry.MostRaces {
+	if a == nil || id.Handout != 0 || a.job.raced >= retry.MostRaces {
 		return schedule.Job{}, false
 	}
 	spec := r.spec(a.job)

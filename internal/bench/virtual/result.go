@@ -32,6 +32,7 @@ type Result struct {
 	Bindings int   `json:"bindings"`
 	Trims    int   `json:"trims"`
 	Races    Races `json:"races"`
+	Cut      Cut   `json:"cut_off,omitzero"`
 	// LeftOut counts the events whose effect the model lacks, by action and kind.
 	LeftOut map[string]int `json:"left_out,omitempty"`
 	// LinkBusy is the share of the time, from its region's joining to the lower bound, that each link was in use.
@@ -94,6 +95,7 @@ type tally struct {
 	presentS, redone      float64
 	bindings, trims       int
 	races                 Races
+	cuts                  Cut
 	partBytes             float64
 	committed             int
 	work, pinnedEvicted   float64
@@ -218,7 +220,7 @@ func (w *world) result() *Result {
 		r.Night = w.night(r)
 	}
 	r.Turnaround.Tasks, r.Bindings, r.Trims = nil, w.bindings, w.trims
-	r.Races = w.races
+	r.Races, r.Cut = w.races, w.cuts
 	r.InboundShare += w.partBytes / max(w.Bounds.ReadBytes, 1)
 	if n := len(w.smallExtra); n > 0 {
 		slices.Sort(w.smallExtra)

@@ -108,6 +108,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.warmCaches()
 	eachNewDataset(w, w.at)
 	w.clouds = newClouds(w)
+	listStocks(w)
 	moves := s.Timeline()
 	if o.First != "" {
 		if w.byName[o.First] == nil {

@@ -28,6 +28,7 @@ type job struct {
 	home      *region // where its parts are kept
 	stepsDone int     // in parts
 	data      float64 // see dataBytes
+	stockedIn string
 	crashed   [scenario.MostCrashes]bool
 }
 
@@ -43,6 +44,9 @@ type unit struct {
 	savedIn  string
 	live     []*attempt // as the log has it
 	raced    int
+	launches int
+	awayIn   string // the region that was cut off with its last attempt
+	twin     *twin
 }
 
 type pilot struct {
@@ -79,6 +83,7 @@ type attempt struct {
 	pace            float64 // seconds of compute in a second
 	lag             float64 // how much longer than its compute that has taken
 	movable, racer  bool
+	kept            bool     // it has finished on an island
 	reads           []read   // that it has yet to finish
 	awaits          *replica // which lacks some of the first
 	flow            *flow    // of the first, or of its output
@@ -159,7 +164,10 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 func (w *world) spec(u *unit) schedule.Job {
 	spec := schedule.Job{
 		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved + u.savedLag,
-		End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
+		End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1, Region: u.awayIn,
+	}
+	if spec.Untried = u.launches == 0 && u.saved == 0 && u.whole(); spec.Untried {
+		spec.Region = u.stockedIn
 	}
 	for i, f := range u.inputs {
 		in := schedule.Input{File: uint64(f), Size: w.files[f].size, End: 1}
@@ -186,7 +194,8 @@ func (w *world) spec(u *unit) schedule.Job {
 
 func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 	p := w.living[b.Pilot]
-	j.waiting = false
+	j.waiting, j.awayIn = false, ""
+	j.launches++
 	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now, bound: w.now, pace: p.Pace()}
 	if j.Divisible() {
 		a.steps = w.stepsOf(j.job)
@@ -195,6 +204,9 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 	a.done = a.from
 	w.bindings++
 	w.attempts[a.id], j.live = a, append(j.live, a)
+	if j.twin != nil {
+		delete(w.attempts, a.id)
+	}
 	p.attempts = append(p.attempts, a)
 	w.cores[starting] += j.Cores
 	if p.id != b.Pilot { // it has died, which the leader has yet to learn
@@ -372,6 +384,10 @@ func (w *world) finish(a *attempt) {
 	w.become(a, over)
 	j, p, r := a.job, a.pilot, a.pilot.region
 	p.attempts = slices.DeleteFunc(p.attempts, func(o *attempt) bool { return o == a })
+	if j.twin != nil {
+		j.twin.island.ended(a, api.Cause_CAUSE_UNSPECIFIED)
+		return
+	}
 	w.sched.Release(a.id)
 	switch {
 	case !j.whole() && !j.merge():
@@ -437,6 +453,10 @@ func (w *world) end(j *unit) {
 
 // retry is the leader's learning that an attempt has ended unfinished.
 func (w *world) retry(a *attempt, cause api.Cause) {
+	if t := a.job.twin; t != nil {
+		t.island.ended(a, cause)
+		return
+	}
 	w.sched.End(a.id, nil)
 	if !(referee{w}).ends(a, false) {
 		return

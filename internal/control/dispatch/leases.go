@@ -106,7 +106,9 @@ func (r *reconciler) expire(p *pilot) {
 	r.disenrol(p)
 	if len(p.attempts) > 0 {
 		r.metrics.expired.Inc()
-		r.sched.Reclaimed(p.site.name)
+		if region := r.contact[p.region]; region != nil && !region.silent(r) { // or it says nothing of how long the site's machines last
+			r.sched.Reclaimed(p.site.name)
+		}
 	}
 	r.orphan(p)
 }
