@@ -6,6 +6,9 @@ import "example.org/tess/api/resource"
 // Its stock is sized for that, the leader waits so long for its attempts, and its pilots for the leader.
 const CutLeases = 240
 
+// StockedSoftwareBytes is the most software that is sent to a region for its stock's sake. A task with more is stocked only where it has run.
+const StockedSoftwareBytes = 64 << 20
+
 // AttemptKey is an AttemptID that can be compared.
 type AttemptKey struct {
 	Task, Handout       uint64

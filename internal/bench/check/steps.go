@@ -100,7 +100,7 @@ func (n *Night) checkSteps(j *job) {
 	}
 	for _, piece := range j.pieces() {
 		piece = line(piece)
-		for i, a := range piece[:len(piece)-1] {
+		for i, a := range piece[:max(len(piece)-1, 0)] {
 			if next := piece[i+1]; a.Outcome == history.PieceDone && next.BoundS < a.EndedS && !next.Handout { // a handout uses no part
 				n.violate("steps", "a stale piece was accepted", "%s of %s was done after %s was bound", a.ID, j.Name, next.ID)
 			}
@@ -159,7 +159,7 @@ func (n *Night) measurePieces(r *Report) {
 		}
 		for _, piece := range pieces {
 			piece = line(piece)
-			for _, a := range piece[:len(piece)-1] {
+			for _, a := range piece[:max(len(piece)-1, 0)] {
 				if a.Outcome == history.PieceDone {
 					p.Lost++
 				}

@@ -47,7 +47,7 @@ type Cut struct {
 func listStocks(w *world) {
 	w.after(w.lease/2, func() { listStocks(w) })
 	for _, r := range w.regions {
-		if w.elections > 0 || w.cutOff(r) {
+		if w.elections > 0 || w.cutOff(r) || len(r.up) == 0 {
 			continue
 		}
 		began := time.Now()
@@ -186,11 +186,13 @@ func (is *island) serve(p *pilot) {
 // ended takes an attempt's report. It has finished if there is no cause.
 func (is *island) ended(a *attempt, cause api.Cause) {
 	report := &api.Report{Id: wire(a.id), Outcome: retry.Outcome(cause)}
-	if cause == api.Cause_CAUSE_UNSPECIFIED {
+	switch cause {
+	case api.Cause_CAUSE_UNSPECIFIED:
 		report.Outcome = api.Outcome_OUTCOME_SUCCEEDED
 		is.store(a)
-	} else if cause == api.Cause_CAUSE_LOST { // the relay would find that out for itself
+	case api.Cause_CAUSE_LOST: // the relay would find that out for itself
 		report.Outcome = api.Outcome_OUTCOME_RECLAIMED
+	default:
 	}
 	if is.region.island == is {
 		is.ledger.Keep(is.now/is.lease, is.ask(a.pilot), []*api.Report{report})

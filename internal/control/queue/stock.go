@@ -119,6 +119,7 @@ func (s stocking) adopt(c *Adopt, b *Batch) {
 		return
 	}
 	r.Id, a.StartedMs = id, min(max(cmp.Or(a.GetStartedMs(), s.now), t.progress.GetSubmittedMs()), s.now)
+	h.LastAttempt = max(h.GetLastAttempt(), uint32(id.GetHandout()))
 	goesOn := r.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED
 	commits := r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.GetStored().GetObject() == api.AttemptObject(id) && flaw(r, a) == ""
 	if goesOn || Finished(r.GetOutcome()) {

@@ -40,6 +40,7 @@ type relay struct {
 	keeper    uint64 // names this run to pilots
 	began     time.Time
 	changed   chan struct{} // the ledger has changes for the disk
+	restocked chan struct{} // it has new tickets
 	toReturn  chan struct{} // it may have news for the leader
 	handedOut prometheus.Counter
 
@@ -51,6 +52,7 @@ type relay struct {
 	heard      time.Time // when a pull last returned
 	ledger     *stock.Ledger
 	owed       chan struct{} // if set, it is closed once the leader has all the ledger's sightings
+	paid       time.Time     // when that began, or last got further
 }
 
 // A poll is one request that a pilot waits on.
@@ -77,7 +79,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 
 		stocks: api.NewStocksClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
 		keeper: mathrand.Uint64() | 1, began: time.Now(), ledger: stock.Open(readLedger(n.Dir)),
-		changed: make(chan struct{}, 1), toReturn: make(chan struct{}, 1),
+		changed: make(chan struct{}, 1), toReturn: make(chan struct{}, 1), restocked: make(chan struct{}, 1),
 		handedOut: promauto.With(n.Metrics).NewCounter(prometheus.CounterOpts{Name: "tess_relay_handouts_total", Help: "Attempts started from the region's stock."}),
 	}
 	path, handler := api.NewHandoutsHandler(r.handed)
@@ -88,7 +90,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	r.gauge("tess_relay_kept_reports", "Reports that this relay keeps until a leader has them.", r.ledger.Reports)
 	// With several calls under way, nothing waits a round trip for the one before it.
 	return n.Serve(ctx, r.announce, r.handed.keep, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull,
-		r.restock, r.watch, r.returnSightings, r.writeLedger)
+		r.restock, r.provide, r.watch, r.returnSightings, r.writeLedger)
 }
 
 func (r *relay) gauge(name, help string, count func() int) {

@@ -33,6 +33,9 @@ func (r *relay) restockOnce(ctx context.Context) error {
 	}
 	var missing []*api.StockedJobs
 	r.change(func() { missing = r.ledger.Listed(listed).GetTasks() })
+	if len(missing) > 0 {
+		defer signal(r.restocked)
+	}
 	for room := true; room && len(missing) > 0; {
 		some, _ := cutJobs(missing, fetchedAtOnce)
 		call, cancel := r.deadline(ctx)

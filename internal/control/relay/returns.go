@@ -29,11 +29,12 @@ const (
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
 type returner struct {
 	*relay
-	caches  *checkpoint.Client
-	stores  *storeclient.Client
-	turns   chan struct{} // has a token for each output under way
-	carried sync.Map      // by api.AttemptKey: those that are, or wait for their turn
-	working sync.WaitGroup
+	caches     *checkpoint.Client
+	stores     *storeclient.Client
+	turns      chan struct{} // has a token for each output under way
+	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
+	working    sync.WaitGroup
+	discarding sync.Mutex
 }
 
 func (r *relay) returnSightings(ctx context.Context) error {
@@ -91,9 +92,10 @@ func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) 
 			return err
 		}
 		rt.change(func() {
+			rt.paid = time.Now()
 			for i, verdict := range resp.GetVerdicts()[:min(n, len(resp.GetVerdicts()))] {
 				if verdict == api.ReturnResponse_VERDICT_SETTLED {
-					rt.ledger.Settle(due[i])
+					rt.settle(ctx, due[i])
 				}
 				rt.follow(ctx, due[i].GetReport(), verdict == api.ReturnResponse_VERDICT_CARRY)
 			}
@@ -113,13 +115,13 @@ func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) 
 	if carried || !carry {
 		return
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	wanted, cancel := context.WithCancel(ctx)
 	rt.carried.Store(key, cancel)
 	rt.working.Go(func() {
 		defer cancel()
 		defer rt.carried.Delete(key)
-		stored, err := rt.carry(ctx, report)
-		if ctx.Err() != nil {
+		stored, err := rt.carry(wanted, report)
+		if wanted.Err() != nil {
 			return
 		}
 		if err != nil {
@@ -127,7 +129,22 @@ func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) 
 		}
 		rt.change(func() { rt.ledger.Carried(report.GetId(), stored) })
 		signal(rt.toReturn)
+		rt.discard(ctx, report)
 	})
+}
+
+// settle leaves any other parked output than a handout's to expire, since a later attempt may have filed a part beside it.
+func (rt *returner) settle(ctx context.Context, s *api.Sighting) {
+	if rt.ledger.Settle(s); s.GetReport().GetParked() != nil && s.GetReport().GetId().GetHandout() != 0 {
+		rt.working.Go(func() { rt.discard(ctx, s.GetReport()) })
+	}
+}
+
+// discard frees a parked output's room for the next cut, during which the caches could not ask whether it is still wanted.
+func (rt *returner) discard(ctx context.Context, report *api.Report) {
+	rt.discarding.Lock()
+	defer rt.discarding.Unlock()
+	rt.caches.DiscardParked(ctx, report.GetId(), report.GetParked())
 }
 
 // carry waits for the stores for as long as the leader wants the output, but not so long for the caches.

@@ -161,10 +161,10 @@ func (r *relay) send(ctx context.Context, b batch, failures int) int {
 		req.Asks = append(req.Asks, p.ask)
 	}
 	r.mu.Lock()
-	owed, unsure := r.owed, r.silent() && r.ledger.Opened()
+	owed, paid, unsure := r.owed, r.paid, r.silent() && r.ledger.Opened()
 	r.mu.Unlock()
 	if owed != nil { // or the leader would bind jobs again that the region has run
-		sleep(ctx, r.node.Directory().Lease()/2, owed)
+		sleep(ctx, r.node.Directory().Lease()/2-time.Since(paid), owed)
 	}
 	call, cancel := r.deadline(ctx)
 	defer cancel()
@@ -234,7 +234,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	}
 	wasSilent := r.silent()
 	if _, sightings := r.ledger.Size(); r.owed == nil && (wasSilent && r.ledger.Opened() || sightings > 0 && resp.Generation != r.generation) {
-		r.owed = make(chan struct{})
+		r.owed, r.paid = make(chan struct{}), time.Now()
 	}
 	if r.heard = time.Now(); r.owed != nil {
 		signal(r.toReturn)

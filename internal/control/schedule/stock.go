@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"maps"
 	"slices"
 
 	"example.org/tess/api"
@@ -30,7 +31,8 @@ type stock struct {
 	region *state.Region
 	jobs   []*state.Job
 	work   float64
-	listed bool // so its relays can take one
+	hasRun map[uint64]bool // tasks with much software, which it then holds
+	listed bool            // so its relays can take one
 
 	away  bool
 	since float64
@@ -54,7 +56,7 @@ func (s *Scheduler) Stocks() *Stocks { return &s.stocks }
 
 func (ss *Stocks) of(r *state.Region) *stock {
 	for i := len(ss.byRegion); i <= r.Index; i++ {
-		ss.byRegion = append(ss.byRegion, &stock{region: ss.s.state.Regions[i]})
+		ss.byRegion = append(ss.byRegion, &stock{region: ss.s.state.Regions[i], hasRun: map[uint64]bool{}})
 	}
 	return ss.byRegion[r.Index]
 }
@@ -64,6 +66,7 @@ func (ss *Stocks) List(region string) []JobID {
 	g := ss.s.state
 	st := ss.of(g.Region(region))
 	st.listed, st.work = true, 0
+	maps.DeleteFunc(st.hasRun, func(task uint64, _ bool) bool { return ss.s.tasks[task] == nil })
 	ids := make([]JobID, 0, len(st.jobs))
 	for _, j := range slices.Backward(st.jobs) {
 		if u := j.Task.Owner; j.Spots[st.region.Index].Absent > 0 && g.Now > g.Config.Lease || u.Stocked > g.MostRunning(u) {
@@ -106,7 +109,7 @@ func (ss *Stocks) consider(j *state.Job) {
 	for i, st := range ss.byRegion {
 		r, sp := st.region, &j.Spots[i]
 		if sp.Lane != nil && sp.Absent == 0 && st.listed && !st.away && len(st.jobs) < stockPerCore*r.Cores && st.load(j.Work()) < least &&
-			(r.Steady > 0 || !j.Confined()) && j.Class.FitsIn(r) {
+			(r.Steady > 0 || !j.Confined()) && (j.Task.Software <= api.StockedSoftwareBytes || st.hasRun[j.Task.ID]) && j.Class.FitsIn(r) {
 			best, least = st, st.load(j.Work())
 		}
 	}
@@ -136,6 +139,9 @@ func (ss *Stocks) remove(j *state.Job) {
 
 // dropped is for a job that leaves the window.
 func (ss *Stocks) dropped(j *state.Job) {
+	if j.RanIn != nil && j.Task.Software > api.StockedSoftwareBytes && ss.of(j.RanIn).listed {
+		ss.of(j.RanIn).hasRun[j.Task.ID] = true
+	}
 	if ss.remove(j); j.WasAside {
 		ss.released -= j.Need.Cores
 	}

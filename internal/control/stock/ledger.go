@@ -122,6 +122,15 @@ func (l *Ledger) Whole() []*api.LedgerEntry {
 // Size counts the tickets and the sightings.
 func (l *Ledger) Size() (tickets, sightings int) { return len(l.tickets), l.sightings }
 
+// OneOfEachTask returns tickets, in no order.
+func (l *Ledger) OneOfEachTask() []*api.Ticket {
+	byTask := map[uint64]*api.Ticket{}
+	for job, t := range l.tickets {
+		byTask[job.task] = t
+	}
+	return slices.Collect(maps.Values(byTask))
+}
+
 // Opened reports whether a leader has ever listed a stock. Until then the next may be too old to take returns.
 func (l *Ledger) Opened() bool { return l.opened }
 

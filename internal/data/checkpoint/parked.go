@@ -46,3 +46,11 @@ func remoteParcel(hash parcel.Hash, open func(offset int64) (io.ReadCloser, erro
 	}
 	return m.From(open), nil
 }
+
+// DiscardParked frees a parked output, as far as the caches answer.
+func (c *Client) DiscardParked(ctx context.Context, id *api.AttemptID, parked *api.Parked) {
+	c.DiscardParts(ctx, parked.GetCheckpointCapability(), id, &api.Piece{
+		Parts:  []*api.Part{{Piece: id.GetPiece(), Region: c.region}},
+		Caches: map[string]*api.Nodes{c.region: {Nodes: keepers(partsPath(id), c.directory().Servers(api.Role_ROLE_CACHE, c.region))}},
+	})
+}

@@ -32,6 +32,9 @@ func (c *Custody) Answered(address string, resp *api.SyncResponse) {
 	if c.keepers == nil {
 		c.keepers, c.kept = map[string]uint64{}, map[api.AttemptKey][]uint64{}
 	}
+	if !resp.GetLeaderSilent() { // the pilot stays with this relay, and so can give the others nothing
+		clear(c.keepers)
+	}
 	c.keepers[address] = resp.GetKeeper()
 	for _, id := range resp.GetKept() {
 		if by := c.kept[id.Key()]; !slices.Contains(by, resp.GetKeeper()) {

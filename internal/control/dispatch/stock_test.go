@@ -1,0 +1,78 @@
+package dispatch_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/receipts"
+	"example.org/tess/internal/platform/dial"
+)
+
+// stocked submits a job that fits no pilot of these tests, and returns a handout of it.
+func (g *grid) stocked() *api.Binding {
+	task := g.submit(1 << 40)
+	g.command(&queue.Command{Kind: &queue.Command_AddStock{AddStock: &queue.AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+	return &api.Binding{Id: api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, task)}
+}
+
+func (p *pilot) returned(report *api.Report) api.ReturnResponse_Verdict {
+	sighting := &api.Sighting{Pilot: &api.Claims{Name: "p", Site: "s0", Region: "r0"}, Incarnation: p.id, Report: report}
+	stocks := api.NewStocksClient(p.g.relay.Control, dial.MatchmakerURL)
+	return must(stocks.Return(p.g.t.Context(), &api.ReturnRequest{Sightings: []*api.Sighting{sighting}})).GetVerdicts()[0]
+}
+
+func TestAHandoutCommitsOnlyWithTwoCopies(t *testing.T) {
+	g := start(t, nil)
+	p := g.pilot("p")
+	b := g.stocked()
+	if p.returned(p.success(b, "a").GetReports()[0]); g.job(b.GetId().GetTask()).State != queue.Queued {
+		t.Error("one receipt was enough")
+	}
+	b = g.stocked()
+	g.copies.Store(int32(receipts.Pending))
+	if v := p.returned(p.success(b, "a", "b").GetReports()[0]); v != api.ReturnResponse_VERDICT_UNSPECIFIED || g.job(b.GetId().GetTask()).State != queue.Running {
+		t.Errorf("with a copy lost the verdict is %v, and the job is %s", v, g.job(b.GetId().GetTask()).State)
+	}
+	g.copies.Store(int32(receipts.Kept))
+	if v := p.returned(p.success(b, "a", "b").GetReports()[0]); v != api.ReturnResponse_VERDICT_SETTLED || g.job(b.GetId().GetTask()).State != queue.Committed {
+		t.Errorf("with both copies the verdict is %v, and the job is %s", v, g.job(b.GetId().GetTask()).State)
+	}
+}
+
+func TestAPilotsOwnWordOfItsHandoutsIsEnough(t *testing.T) {
+	g := start(t, nil)
+	p := g.pilot("p")
+	finished, running := g.stocked(), g.stocked()
+	p.succeed(finished, "a", "b")
+	p.until("it is adopted", holding(running), func(r *api.SyncResponse) bool {
+		return len(r.GetStop()) > 0 || g.job(running.GetId().GetTask()).State == queue.Running
+	})
+	g.submit(1)
+	for range 5 {
+		if resp := p.sync(holding(running)); len(resp.GetBindings())+len(resp.GetStop()) > 0 {
+			t.Fatalf("a pilot whose one core runs a handout is told %v", resp)
+		}
+	}
+	p.succeed(running, "a", "b")
+	for _, b := range []*api.Binding{finished, running} {
+		if j := g.job(b.GetId().GetTask()); j.Output().GetObject() != api.AttemptObject(b.GetId()) {
+			t.Errorf("a job is %s: %v", j.State, j.History)
+		}
+	}
+}
+
+func TestASilentRegionsAttemptsStayLiveWhileNobodyTakesThem(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 0.2})
+	task, p := g.submit(1), g.pilot("p")
+	b := p.take()
+	g.stopRelay()
+	g.depose()
+	g.elect()
+	time.Sleep(dial.MatchmakerSilence + 10*200*time.Millisecond)
+	if j := g.job(task); !slices.ContainsFunc(j.Earlier, (*queue.Run).Live) {
+		t.Errorf("%v was given up: %v", b.GetId(), j.History)
+	}
+}

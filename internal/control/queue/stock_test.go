@@ -1,0 +1,31 @@
+package queue
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestOnlyALoggedStocksHandoutsAreAdopted(t *testing.T) {
+	m := newMember(t)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ann", 2), Seal: &Seal{}})).ID
+	stock := func(region string) {
+		m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: region, Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+	}
+	commits := func(ticket uint32) bool {
+		id := api.NewHandout(&api.AttemptID{Task: task, Attempt: ticket}, 7)
+		m.do(batchCommand(0, &Op{Adopt: &Adopt{Run: bindOp(id, 1).GetBind(), Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 1)}}}))
+		return m.job(task, 0).State == Committed
+	}
+	if stock("another"); commits(1) {
+		t.Fatal("a region committed a job of another's stock")
+	}
+	stock("r0")
+	m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true}}})
+	if stock("r0"); commits(1) {
+		t.Fatal("a ticket from before a restore committed, though its job may have had other inputs then")
+	}
+	if !commits(m.job(task, 0).NextAttempt) {
+		t.Error("a new ticket did not commit")
+	}
+}

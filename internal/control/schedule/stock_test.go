@@ -1,0 +1,87 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+)
+
+func untried(n int, files ...uint64) []Job {
+	j := reading(files...)
+	j.Untried = true
+	return many(n, j)
+}
+
+// stockedRig has two regions of one core, whose relays ask for stocks. Both hold file 1.
+func stockedRig(t *testing.T) (g *rig, a, b uint64) {
+	g = newRig(t, Config{})
+	a, b = g.join(Machine{Resources: Resources{Cores: 1, Disk: gib << 10}, Region: "a"}), g.join(Machine{Resources: Resources{Cores: 1, Disk: gib << 10}, Region: "b"})
+	for _, region := range []string{"a", "b"} {
+		g.hold(region, 1)
+		g.Stocks().List(region)
+	}
+	return g, a, b
+}
+
+func (g *rig) letPass(leases int) (bound []Binding) {
+	for range 4 * leases {
+		g.Advance(g.state.Now + lease/4)
+		bound = append(bound, g.match()...)
+	}
+	return bound
+}
+
+func TestAStockHasFourHoursOfJobsThatAreReadyThere(t *testing.T) {
+	g, _, _ := stockedRig(t)
+	warm := g.submit(Task{User: "u"}, untried(200, 1)...)
+	g.match()
+	g.submit(Task{User: "cold"}, untried(200, 2)...)
+	g.submit(Task{User: "tried"}, many(200, reading(1))...)
+	g.submit(Task{User: "software", Software: gib}, untried(200, 1)...)
+	g.letPass(2)
+	a, b := g.Stocks().List("a"), g.Stocks().List("b")
+	for _, stock := range [][]JobID{a, b} {
+		if len(stock) != 4*3600/1000+1 || slices.ContainsFunc(stock, func(id JobID) bool { return id.Task != warm }) {
+			t.Errorf("a stock has %v", stock)
+		}
+	}
+	if slices.ContainsFunc(a, func(id JobID) bool { return slices.Contains(b, id) }) {
+		t.Errorf("the stocks %v and %v share a job", a, b)
+	}
+	g.SetWarmth("a", 1, 0)
+	if left := g.Stocks().List("a"); len(left) > 0 {
+		t.Errorf("%v are in stock without their input", left)
+	}
+}
+
+func TestTheStockOfARegionThatIsAwayRunsLast(t *testing.T) {
+	for _, returns := range []bool{false, true} {
+		g, a, _ := stockedRig(t)
+		task := g.submit(Task{User: "u"}, untried(40, 1)...)
+		g.letPass(2)
+		stock := g.Stocks().List("a")
+		g.RemovePilot(a)
+		g.Stocks().SetAway("a", true)
+		g.letPass(6)
+		if returns {
+			g.Stocks().SetAway("a", false)
+			if g.match(); len(g.state.Window) != 38 {
+				t.Errorf("%d jobs are in the window once the region is back", len(g.state.Window))
+			}
+			continue
+		}
+		var order []JobID
+		for len(g.running) > 0 {
+			g.finish(1000)
+			for _, b := range g.letPass(1) {
+				order = append(order, b.ID.JobID)
+			}
+			if len(order) < 38 && !g.HasWaiting(task) {
+				t.Fatal("the task looks forgotten")
+			}
+		}
+		if first := slices.IndexFunc(order, func(id JobID) bool { return slices.Contains(stock, id) }); len(order) != 38 || first < 38-len(stock)-3 {
+			t.Errorf("of %d jobs that ran, the one at %d was the first of the %d in stock", len(order), first, len(stock))
+		}
+		g.audit()
+	}
+}
