@@ -27,6 +27,7 @@ crashes in the unpacked 23.9 when URL transfers are on. The night's peer already
 The back end makes four calls, so it has a client of 100 lines and no new module. I did not time `client-go`; the EC2 SDK had added about 100 CPU-seconds to a cold build. The price is that no kubeconfig is read.
 Pods are bare. A Job is accepted even when a quota refuses its pod, which would have been another silent wait. The end of a failed pod's output comes with its status, so no call has to reach a kubelet that may be dead.
 The real API server refused one combination that a mock would have taken: an unmasked `/proc` without a user namespace.
+No container runtime was at hand. In one trial under `unshare`, as process 1 of a user namespace, a pilot isolated its job, kept the token's mount from it, and left on `SIGTERM`.
 
 ## Supercomputers
 

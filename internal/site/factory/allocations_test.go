@@ -131,6 +131,9 @@ func TestAnAllocationIsAskedForAndStoppedAsAWhole(t *testing.T) {
 	s.run(10)
 	s.cycles(20, 100)
 	expect("with a bad node in each job", 20, 0)
+	if s.listed()[0].State != backend.Running {
+		t.Fatal("a job was cancelled for one bad node")
+	}
 	s.f.cfg.MaxPilots = new(13)
 	s.cycles(5, 100)
 	expect("under a lower limit", 10, 0)
