@@ -84,6 +84,7 @@ func recipes() map[string]func(*builder) {
 		"storm":        (*builder).storm,
 
 		"regional-faults": (*builder).regionalFaults,
+		"long-cuts":       (*builder).longCuts,
 		"slow-parts":      (*builder).slowParts,
 
 		"small-caches":    (*builder).smallCaches,
@@ -175,7 +176,7 @@ func (b *builder) briefNight(name string) {
 	b.nightS, b.lifeS = jobsPerNight*b.jobS, jobsPerNight*b.jobS
 	b.link = math.Round(o.Data * linkPerSlot * b.slots / float64(o.Regions))
 	b.cacheBytes = b.link * cacheOverLink * o.Length
-	if !o.Full && slices.Contains([]string{"faults", "regional-faults", "slow-parts", "storm", "ordeal", "small-caches"}, name) {
+	if !o.Full && slices.Contains([]string{"faults", "regional-faults", "long-cuts", "slow-parts", "storm", "ordeal", "small-caches"}, name) {
 		b.cacheBytes = b.link * tightCacheOverLink * o.Length
 	}
 	b.fileBytes = baseFileBytes * o.Length * o.Data
