@@ -140,7 +140,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
 	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
-	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, in ten even stretches (default all)")
+	f.StringVar(&o.Sample, "sample", "", "with --entries, run only this `SHARE` of each file, such as 1%: always the same entries, evenly spread (default all)")
 	f.BoolVar(&o.Preview, "preview", false, "with --entries, begin with short ranges, spread over the datasets and files, so that tess partial soon has a fair picture")
 	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
 	f.Var(&o.Merge, "merge", "join the steps' outputs with this `CMD`, run once for each output, with {output} and {parts}")
