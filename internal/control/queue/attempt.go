@@ -161,7 +161,7 @@ func (s *step) liveRun(id *api.AttemptID) (*task, *History, int) {
 	if at != running {
 		return nil, nil, -1
 	}
-	h := t.live[id.GetJob()]
+	h := s.history(t, id.GetJob())
 	if i := h.index(id); i >= 0 && h.GetRuns()[i].Live() {
 		return t, h, i
 	}

@@ -120,7 +120,7 @@ func (q *Queue) join(f *follower) {
 		t := q.open[id]
 		changes = append(changes, Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
 		for _, job := range slices.Sorted(maps.Keys(t.live)) {
-			for _, run := range t.live[job].GetRuns() {
+			for _, run := range t.live[job].history().GetRuns() {
 				if run.Live() {
 					changes = append(changes, Change{Kind: AttemptBound, Task: t.Task, Job: job, Run: run})
 				}

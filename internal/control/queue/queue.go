@@ -80,6 +80,7 @@ type step struct {
 	age     int64
 	touched []*task
 	spent   []*spender
+	decoded []jobOf
 }
 
 // Apply executes a command and returns a Result.
@@ -156,6 +157,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.counters.Version = max(s.counters.Version, c.format())
 		s.flush()
 	}
+	s.Check(encodeLive(s.decoded))
 	return result, s.Err()
 }
 
@@ -218,9 +220,14 @@ func (q *Queue) reopen(r pebble.Reader, id uint64) error {
 	if err != nil {
 		return err
 	}
+	t.live = map[uint32]liveJob{}
 	return v.each(0, 1<<running, func(job uint32) (bool, error) {
 		h, err := v.history(job, t.states[job])
-		t.setLive(job, h)
+		if err != nil {
+			return false, err
+		}
+		encoded, err := record.Encode(h)
+		t.live[job] = liveJob{encoded: encoded}
 		return true, err
 	})
 }

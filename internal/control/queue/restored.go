@@ -100,7 +100,7 @@ func (s *step) restored(c *Restored) {
 		t.progress.AttemptFloor = uint32(jump.from(uint64(max(t.progress.GetAttemptFloor(), highest)), 1))
 		s.touch(t)
 		for _, job := range slices.Sorted(maps.Keys(t.live)) {
-			h := t.live[job]
+			h := s.history(t, job)
 			for i, run := range h.GetRuns() {
 				if run.Live() {
 					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}

@@ -41,7 +41,7 @@ type task struct {
 	owner    *spender
 	progress *Progress
 	states   []state
-	live     map[uint32]*History // of exactly the running jobs
+	live     map[uint32]liveJob // of exactly the running jobs
 	sources  []uint64
 	uploads  []string // that it reads as datasets
 	awaiting uint32   // its part of Queue.awaiting
@@ -84,13 +84,6 @@ func (p *Progress) Stalled() bool {
 
 func (p *Progress) counter(of phase) *uint32 {
 	return [...]*uint32{&p.Waiting, &p.Blocked, &p.Running, &p.Held, &p.Committed, &p.Failed, &p.Cancelled}[of]
-}
-
-func (t *task) setLive(job uint32, h *History) {
-	if t.live == nil {
-		t.live = map[uint32]*History{}
-	}
-	t.live[job] = h
 }
 
 // find returns an open task and the phase of one of its jobs, which is absent if either is unknown.
@@ -140,12 +133,14 @@ func (t *task) markDirty(job uint32) {
 
 // history returns a job's record, or a new one. A change to it counts once it is stored.
 func (s *step) history(t *task, job uint32) *History {
-	h := t.live[job]
-	if h == nil {
-		h = &History{}
-		if t.states[job]&hasHistory != 0 {
-			s.Get(jobsKey(t.ID).U32(job), h)
-		}
+	if j, runs := t.live[job]; runs {
+		h := j.history()
+		t.setLive(s, job, h)
+		return h
+	}
+	h := &History{}
+	if t.states[job]&hasHistory != 0 {
+		s.Get(jobsKey(t.ID).U32(job), h)
 	}
 	return h
 }
@@ -179,7 +174,7 @@ func (s *step) store(t *task, job uint32, h *History, to phase) phase {
 	s.move(t, job, to)
 	s.Put(jobsKey(t.ID).U32(job), h)
 	if to == running {
-		t.setLive(job, h)
+		t.setLive(s, job, h)
 	}
 	return to
 }

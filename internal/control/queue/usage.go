@@ -193,7 +193,8 @@ func (q *Queue) RunTime(tasks []uint64, now time.Time) time.Duration {
 	var sum time.Duration
 	n := 0
 	for _, id := range tasks {
-		for _, h := range cmp.Or(q.open[id], &task{}).live {
+		for _, j := range cmp.Or(q.open[id], &task{}).live {
+			h := j.history()
 			if i := slices.IndexFunc(h.GetRuns(), (*Run).Live); i >= 0 {
 				sum, n = sum+now.Sub(time.UnixMilli(h.Runs[i].GetAttempt().GetStartedMs())), n+1
 			}

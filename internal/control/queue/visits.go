@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -149,11 +150,15 @@ func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.V
 
 // LiveVisits lists the attempts that are on a host now and were bound by toMs.
 func (q *Queue) LiveVisits(req *api.VisitsRequest) (visits []*api.Visit) {
+	host := []byte(req.GetHost())
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, t := range q.open {
-		for _, h := range t.live {
-			for _, run := range h.GetRuns() {
+		for _, j := range t.live {
+			if !bytes.Contains(j.encoded, host) {
+				continue
+			}
+			for _, run := range j.history().GetRuns() {
 				if a := run.GetAttempt(); run.Live() && a.GetHost() == req.GetHost() && a.GetSite() == req.GetSite() && a.GetStartedMs() <= req.GetToMs() {
 					visits = append(visits, visit(t.User, a))
 				}
