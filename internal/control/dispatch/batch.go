@@ -25,8 +25,9 @@ const (
 type batch struct {
 	ops []*queue.Op
 	// then has, for each operation, nil or what to do once the log has answered. The feed has spoken by then.
-	then   []func(accepted bool)
-	future *replica.Future
+	then     []func(accepted bool)
+	settings *api.Settings
+	future   *replica.Future
 }
 
 func (g *generation) log(op *queue.Op, then func(accepted bool)) {
@@ -35,18 +36,27 @@ func (g *generation) log(op *queue.Op, then func(accepted bool)) {
 
 // flush submits the pending operations, in order, as far as the log keeps up.
 func (g *generation) flush() {
-	for len(g.pending.ops) > 0 && len(g.inFlight) < maxInFlight {
+	for len(g.pending.ops) > 0 && len(g.toSubmit)+len(g.inFlight) < maxInFlight {
 		n := 0
 		for size := 0; n < min(len(g.pending.ops), maxOps) && size < maxBatchBytes; n++ {
 			size += proto.Size(g.pending.ops[n])
 		}
-		b := batch{ops: slices.Clip(g.pending.ops[:n]), then: slices.Clip(g.pending.then[:n])}
+		b := batch{ops: slices.Clip(g.pending.ops[:n]), then: slices.Clip(g.pending.then[:n]), settings: g.settings}
 		g.pending.ops, g.pending.then = g.pending.ops[n:], g.pending.then[n:]
 		if len(g.pending.ops) == 0 {
 			g.pending = batch{}
 		}
-		cmd, err := queue.EncodeBatch(b.ops, g.settings)
-		if !g.check(err) {
+		g.toSubmit <- b
+	}
+}
+
+// submitBatches encodes outside the loop.
+func (g *generation) submitBatches() {
+	defer close(g.inFlight)
+	for b := range g.toSubmit {
+		cmd, err := queue.EncodeBatch(b.ops, b.settings)
+		if err != nil {
+			g.post(func() { g.check(err) })
 			return
 		}
 		b.future = g.Log.Submit(g.ctx, queue.Tag, cmd)

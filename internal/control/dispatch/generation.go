@@ -38,8 +38,8 @@ type generation struct {
 	views  map[uint64]*queue.View
 	broken error // what ends the generation: a failure to read the database, or another policy
 
-	pending  batch
-	inFlight chan batch
+	pending            batch
+	toSubmit, inFlight chan batch
 }
 
 func (g *generation) lease() float64 { return g.settings.GetLeaseS() }

@@ -41,10 +41,10 @@ type attempt struct {
 
 	phase       api.Held_Phase
 	usage       *api.Usage
-	keptUntil   float64    // its wall time when it was last heard to have its saves kept
-	resultBytes int64      // that it is storing
-	stalled     bool       // it mostly waited for input in the stretch that ended with
-	judged      *api.Usage // this usage
+	keptUntil   float64                         // its wall time when it was last heard to have its saves kept
+	resultBytes int64                           // that it is storing
+	stalled     bool                            // it mostly waited for input in the stretch that ended with
+	judged      struct{ wall, stalled float64 } // these seconds
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {
@@ -84,7 +84,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 	a := r.attempts[id]
 	if a == nil { // an earlier leader bound it
 		at := run.GetAttempt()
-		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
+		p := r.pilot(run.GetIncarnation(), at.GetPilot(), &api.Claims{Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
 		a.race(r.attempts[schedule.AttemptID{JobID: id.JobID, Attempt: at.GetRaces()}])
 		a.racesFrom = at.GetRacesFrom()
@@ -140,10 +140,8 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 	}
 	if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
 		r.untrack(a)
-		a.pilot.over = append(a.pilot.over, a.id)
-		if queue.Finished(outcome) && (run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0) {
-			a.pilot.won = append(a.pilot.won, a.id)
-		}
+		saved := run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0
+		a.pilot.over = slices.Insert(a.pilot.over, 0, overAttempt{a.id, queue.Finished(outcome), queue.Finished(outcome) && saved})
 		if outcome == api.Outcome_OUTCOME_STOPPED && a.usage.GetSavedS() > 0 {
 			r.logStay(a.pilot, run.GetAttempt().GetId(), a.usage.GetWallS(), a.usage.GetSavedS())
 		}

@@ -31,6 +31,8 @@ func (r *reconciler) sweepLeases() {
 }
 
 func (r *reconciler) checkLeases() {
+	next := r.roll[min(r.cursor, len(r.roll)):]
+	prefetchLeases(next[:min(len(next), r.toCheck, leasesPerTurn)])
 	for range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
@@ -57,7 +59,7 @@ func (r *reconciler) checkLease(p *pilot) {
 		if p.enrolled && (p.relay.broken || p.relay.silent(r)) {
 			r.disenrol(p) // until its next request, by whichever relay
 		}
-		p.site.lent += (r.now - p.checked) * float64(p.request.GetMachine().GetTotal().GetCores())
+		p.site.lent += (r.now - p.checked) * float64(p.cores)
 		if p.health.RestsAt(p.checked) {
 			r.recount(p)
 		}

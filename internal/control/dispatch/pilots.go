@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"unique"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
@@ -13,38 +14,60 @@ import (
 
 // A pilot is one incarnation of a pilot process.
 type pilot struct {
-	id           uint64
-	name, region string
-	site         *site
-	request      *api.SyncRequest // its newest; nil if this generation has had none
-	relay        *relay           // that holds the request
-	open         bool             // the request has had no answer
-	session      *api.Claims      // with which the request came
-	fresh        bool             // the request has yet to be acted on
-	due          urgency          // how soon it is to be reconciled
-	checked      float64          // when its lease was last looked at
-	tally        tally            // what it adds to its site's
-	version      string           // as which it is in that
+	// What a look at its lease reads comes first, since all of a million are looked at every few seconds.
 	heard        float64
-	firstLeft    float64 // the time that it had left when it was first heard; 0 if it has no end
+	checked      float64 // when its lease was last looked at
 	hungUp       float64 // when its connection broke; 0 if it has not
+	site         *site
+	relay        *relay // that holds the request
+	cores        uint32 // as in the request
 	expired      bool
-	dismissed    bool // it is to leave once its attempts have ended
 	enrolled     bool // the scheduler gives it work
+	dismissed    bool // it is to leave once its attempts have ended
+	congested    bool // as the scheduler has been told
+	region, name string
+
+	id        uint64
+	request   *api.SyncRequest // its newest; nil if this generation has had none
+	seq       uint64           // of the request
+	session   *api.Claims      // with which the request came, as in call
+	open      bool             // the request has had no answer
+	fresh     bool             // the request has yet to be acted on
+	due       urgency          // how soon it is to be reconciled
+	tally     tally            // what it adds to its site's
+	version   string           // as which it is in that
+	firstLeft float64          // the time that it had left when it was first heard; 0 if it has no end
 
 	peeks    []*peek
 	attempts []*attempt
-	over     []schedule.AttemptID // known to be stale or settled, and perhaps still mentioned by it
-	won      []schedule.AttemptID // those of over that committed and have checkpoints
-	doubting bool                 // it mentions attempts of which the log is being asked
+	over     []overAttempt // known to be stale or settled, and perhaps still mentioned by it
+	doubting bool          // it mentions attempts of which the log is being asked
 
 	health health.Pilot
 }
 
-func (r *reconciler) pilot(id uint64, claims *api.Claims) *pilot {
+// An overAttempt is one that a pilot may forget.
+type overAttempt struct {
+	id       schedule.AttemptID
+	finished bool // by the pilot's own report
+	won      bool // and it has checkpoints
+}
+
+// findOver returns what is known of an attempt that is over.
+func (p *pilot) findOver(id *api.AttemptID) (_ overAttempt, found bool) {
+	key := attemptID(id)
+	for _, o := range p.over {
+		if o.id == key {
+			return o, true
+		}
+	}
+	return overAttempt{}, false
+}
+
+func (r *reconciler) pilot(id uint64, name string, claims *api.Claims) *pilot {
 	p := r.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.sites.get(claims.GetSite()), heard: r.now, checked: r.now}
+		p = &pilot{id: id, name: name, region: unique.Make(claims.GetRegion()).Value(), site: r.sites.get(claims.GetSite()), heard: r.now, checked: r.now}
 		p.health = health.Pilot{ID: id, Name: p.name, Site: p.site.name}
 		r.pilots[id], r.roll = p, append(r.roll, p)
 		if p.site.pilots[p.name] == nil {
@@ -54,81 +77,36 @@ func (r *reconciler) pilot(id uint64, claims *api.Claims) *pilot {
 	return p
 }
 
-// An urgency orders the pilots that wait to be reconciled.
-type urgency uint8
-
-const (
-	notDue     urgency = iota
-	routine            // it only renews its lease, which hearing it has done already
-	urgent             // it reports, or could take work
-	answerable         // the log has news for it, which must not wait behind a backlog of others' reports
-)
-
-// pilotsPerTurn bounds a turn, for each urgency. After an election every pilot speaks at
-// once, and commits must not wait until all have been understood.
-const pilotsPerTurn = 1000
-
-func (r *reconciler) touch(p *pilot) { r.enqueue(p, answerable) }
-
-func (r *reconciler) enqueue(p *pilot, u urgency) {
-	if p.due < u && p.request != nil {
-		p.due = u
-		r.due[u] = append(r.due[u], p)
-	}
-}
-
-func (r *reconciler) reconcileDue() {
-	limit := pilotsPerTurn
-	for _, u := range []urgency{answerable, urgent, routine} {
-		if u == routine && len(r.due[urgent]) > 0 {
-			limit /= 10
-		}
-		r.readInherited(r.due[u][:min(limit, len(r.due[u]))])
-		for n := 0; n < limit && len(r.due[u]) > 0; n++ {
-			p := r.due[u][0]
-			r.due[u][0], r.due[u] = nil, r.due[u][1:]
-			if p.due == u {
-				p.due = notDue
-				r.reconcile(p)
-				r.recount(p)
-			}
-		}
-		if len(r.due[u]) > 0 {
-			r.again()
-		}
-	}
-}
-
 // hear takes a pilot's request. A repeat of the newest is answered again.
-func (r *reconciler) hear(rel *relay, ask *api.Ask) {
-	req := ask.GetRequest()
-	p := r.pilot(req.GetIncarnation(), ask.GetPilot())
-	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
+func (r *reconciler) hear(rel *relay, c *call) {
+	req, p := c.request, r.pilot(c.incarnation, c.name, c.session)
+	if p.name != c.name || p.site.name != c.session.GetSite() || c.seq < p.seq {
 		return
 	}
-	if only := ask.GetPilot().GetOnlyUser(); only != "" {
+	if only := c.session.GetOnlyUser(); only != "" {
 		if slices.ContainsFunc(p.attempts, func(a *attempt) bool { return a.task.User != only }) || p.request != nil && p.request.GetUser() != only {
 			return // it is another pilot's incarnation
 		}
 		req.Machine = cmp.Or(req.GetMachine(), &api.Machine{})
 		req.Machine.OneUser, req.User = true, only
 	}
-	if old := p.site.pilots[p.name]; p.request == nil && len(mentioned(req)) == 0 && mayReplace(ask.GetPilot(), old) {
+	if p.request == nil && len(req.GetHeld())+len(req.GetReports()) == 0 && mayReplace(c.session, p.site.pilots[p.name]) {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.
+		old := p.site.pilots[p.name]
 		p.site.pilots[p.name] = p
 		if old != nil && old != p && !old.expired && old.replaceable() {
 			r.expire(old)
 		}
 	}
-	u := urgent
-	if len(req.GetReports()) == 0 && len(req.GetHeld()) > 0 && !req.GetLeaving() && !p.expired {
-		u = routine
+	u := c.urgency
+	if p.expired {
+		u = urgent
 	}
 	if p.request == nil && !req.GetLeaving() {
 		p.firstLeft = req.GetTimeLeftS()
 	}
-	p.request, p.relay, p.open, p.fresh = req, rel, true, true
-	p.session, p.heard, p.hungUp, p.expired = ask.GetPilot(), r.now, 0, false
+	p.request, p.seq, p.cores, p.relay, p.open, p.fresh = req, c.seq, c.cores, rel, true, true
+	p.session, p.heard, p.hungUp, p.expired = c.session, r.now, 0, false
 	r.enqueue(p, u)
 }
 
@@ -153,7 +131,11 @@ func (r *reconciler) reconcile(p *pilot) {
 		p.fresh = false
 		r.takeRequest(p)
 	}
-	reply := answer{incarnation: p.id, session: p.session, response: &api.SyncResponse{Seq: p.request.GetSeq(), Peeks: p.settlePeeks()}}
+	if r.blank == nil {
+		r.blank = &api.SyncResponse{}
+	}
+	*r.blank = api.SyncResponse{Seq: p.seq, Peeks: p.settlePeeks()}
+	reply := answer{incarnation: p.id, session: p.session, response: r.blank}
 	for _, a := range p.attempts {
 		switch {
 		case a.listed || !a.logged || a.ending || r.now < a.vouchedUntil:
@@ -184,14 +166,14 @@ func (r *reconciler) reconcile(p *pilot) {
 	for _, report := range p.request.GetReports() {
 		if r.isOver(p, report.GetId()) {
 			reply.response.Settled = append(reply.response.Settled, report.GetId())
-			if slices.Contains(p.won, attemptID(report.GetId())) {
+			if o, _ := p.findOver(report.GetId()); o.won {
 				reply.response.Committed = append(reply.response.Committed, report.GetId())
 			}
 		}
 	}
 	reply.response.Dismissed = p.dismissed && p.open && len(p.attempts) == 0
 	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
-		p.open = false
+		p.open, r.blank = false, nil
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}
 }
@@ -216,7 +198,7 @@ func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 	if r.own(p, id) != nil {
 		return false
 	}
-	if slices.Contains(p.over, attemptID(id)) {
+	if _, over := p.findOver(id); over {
 		return true
 	}
 	if !p.doubting && (r.Known(queue.Nights) || !slices.ContainsFunc(mentioned(p.request), func(id schedule.AttemptID) bool { return id.Handout != 0 })) {
@@ -225,8 +207,10 @@ func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 		returns{r}.adoptFrom(p)
 		r.log(&queue.Op{}, func(accepted bool) {
 			p.doubting = false
-			if accepted {
-				p.over = append(p.over, slices.DeleteFunc(asked, func(id schedule.AttemptID) bool { return r.own(p, wireID(id)) != nil })...)
+			for _, id := range asked {
+				if accepted && r.own(p, wireID(id)) == nil {
+					p.over = append(p.over, overAttempt{id: id})
+				}
 			}
 			r.touch(p)
 		})
@@ -248,8 +232,7 @@ func (r *reconciler) takeRequest(p *pilot) {
 	r.logStays(p)
 	if len(p.over) > 0 {
 		ids := mentioned(p.request)
-		p.over = slices.DeleteFunc(p.over, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
-		p.won = slices.DeleteFunc(p.won, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
+		p.over = slices.DeleteFunc(p.over, func(o overAttempt) bool { return !slices.Contains(ids, o.id) })
 	}
 	for _, a := range p.attempts {
 		a.listed = false
@@ -270,14 +253,18 @@ func (r *reconciler) takeRequest(p *pilot) {
 	}
 	r.hearTrouble(p)
 	r.enrol(p)
-	r.sched.SetCongested(p.id, p.request.GetBacklogBytes() > congestedBytes)
+	if congested := p.request.GetBacklogBytes() > congestedBytes; congested || p.congested {
+		p.congested = congested
+		r.sched.SetCongested(p.id, congested)
+	}
 	for _, h := range p.request.GetHeld() {
 		a := r.own(p, h.GetId())
 		if a == nil {
 			continue
 		}
-		if dt := h.GetUsage().GetWallS() - a.judged.GetWallS(); dt > r.lease()/20 {
-			a.stalled, a.judged = h.GetUsage().GetStalledS()-a.judged.GetStalledS() > dt/2, h.GetUsage()
+		if dt := h.GetUsage().GetWallS() - a.judged.wall; dt > r.lease()/20 {
+			a.stalled = h.GetUsage().GetStalledS()-a.judged.stalled > dt/2
+			a.judged.wall, a.judged.stalled = h.GetUsage().GetWallS(), h.GetUsage().GetStalledS()
 		}
 		was := a.usage
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 )
@@ -34,7 +35,7 @@ func (r *reconciler) readInherited(pilots []*pilot) {
 	var ids []schedule.JobID
 	for _, p := range pilots {
 		for _, a := range p.attempts {
-			if p.fresh && !p.enrolled && a.job == nil && !r.sched.Counts(a.id, p.id) {
+			if p.fresh && !p.enrolled && a.job == nil && !p.reports(a) && !r.sched.Counts(a.id, p.id) {
 				attempts, ids = append(attempts, a), append(ids, a.id.JobID)
 			}
 		}
@@ -44,6 +45,11 @@ func (r *reconciler) readInherited(pilots []*pilot) {
 			attempts[i].job = j
 		}
 	}
+}
+
+// reports tells whether p's request ends a.
+func (p *pilot) reports(a *attempt) bool {
+	return slices.ContainsFunc(p.request.GetReports(), func(report *api.Report) bool { return attemptID(report.GetId()) == a.id })
 }
 
 // readAhead reads jobs on other cores, but for ids that are zero. The function returned waits for them.

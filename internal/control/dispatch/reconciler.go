@@ -3,6 +3,8 @@ package dispatch
 import (
 	"context"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +32,7 @@ type reconciler struct {
 	stocks    *schedule.Stocks
 
 	attempts  map[schedule.AttemptID]*attempt
+	tracked   atomic.Int64                // how many those were after the last turn
 	orphans   map[schedule.JobID]*attempt // live in the log, but offered to other pilots
 	oversized map[*attempt]bool           // those whose outputs fitted no stores when last heard of
 	unsaved   unsavedAttempts
@@ -37,6 +40,9 @@ type reconciler struct {
 	due       [answerable + 1][]*pilot // to be reconciled, by urgency
 	relays    map[string]*relay        // by session
 	contact   map[string]*contact      // by region
+
+	blank     *api.SyncResponse // is used again until one has news
+	lastBound int               // by the last Match
 
 	roll    []*pilot // all of them, in the order in which their leases are checked
 	cursor  int      // the next in roll
@@ -52,7 +58,8 @@ const sweepsPerLease = 12
 func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, error) {
 	g := &generation{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(), dir: cfg.Node.Directory(), views: map[uint64]*queue.View{},
-		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), inFlight: make(chan batch, maxInFlight),
+		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1),
+		toSubmit: make(chan batch, maxInFlight), inFlight: make(chan batch, maxInFlight),
 	}
 	g.settings = g.dir.GetLayout().GetSettings()
 	// Relays may need this long to notice that the last leader has gone.
@@ -117,7 +124,10 @@ func (s *Service) oneAtATime(ctx context.Context) (done func()) {
 func (r *reconciler) run() error {
 	go r.awaitBatches()
 	go r.foresight.run()
-	defer close(r.inFlight)
+	var submitting sync.WaitGroup
+	submitting.Go(r.submitBatches)
+	defer submitting.Wait() // so that nothing is logged behind the next generation's first write
+	defer close(r.toSubmit)
 	r.post(r.backlog.recallUsage)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -142,6 +152,7 @@ func (r *reconciler) run() error {
 		if err != nil {
 			return err
 		}
+		r.tracked.Store(int64(len(r.attempts)))
 		r.metrics.turns.Observe(time.Since(began).Seconds())
 		// What is due stays so while matching is paused, so the loop must not spin on it.
 		timer.Reset(max(api.Duration(min(r.nextSweep, r.sched.Due()))-time.Since(r.began), time.Millisecond))
@@ -172,6 +183,7 @@ func (r *reconciler) turn(inbox []func()) {
 	r.deliver() // what is ready does not wait for matching
 	if r.roomKnown() && !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
 		bound, more := r.sched.Match()
+		r.lastBound = len(bound)
 		for _, b := range bound {
 			r.propose(b, nil)
 		}

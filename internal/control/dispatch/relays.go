@@ -100,14 +100,15 @@ func (rel *relay) deliver() {
 // Push implements api.DispatchHandler.
 func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResponse, error) {
 	s.vetReports(ctx, req.GetAsks())
+	calls := callsOf(req.GetAsks())
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
 		returns{r}.pushed(auth.Caller(ctx).GetRegion())
-		for _, a := range req.GetAsks() {
-			r.hear(rel, a)
+		for i := range calls {
+			r.hear(rel, &calls[i])
 		}
 		for _, h := range req.GetHangups() {
-			if p := r.pilots[h.GetIncarnation()]; p != nil && p.relay == rel && p.request.GetSeq() == h.GetSeq() {
+			if p := r.pilots[h.GetIncarnation()]; p != nil && p.relay == rel && p.seq == h.GetSeq() {
 				p.hungUp, p.open = r.now, false
 				r.disenrol(p)
 			}

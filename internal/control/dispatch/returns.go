@@ -3,7 +3,6 @@ package dispatch
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -102,8 +101,9 @@ func (r returns) adoption(s *api.Sighting) *queue.Op {
 // adoptFrom logs the handouts that p mentions and the leader has not heard of, as when its relays have lost their ledgers.
 func (r returns) adoptFrom(p *pilot) {
 	adopt := func(report *api.Report) {
-		if id := report.GetId(); id.GetHandout() != 0 && r.own(p, id) == nil && !slices.Contains(p.over, attemptID(id)) {
-			r.log(r.adoption(&api.Sighting{Pilot: p.session, Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), nil)
+		id := report.GetId()
+		if _, over := p.findOver(id); id.GetHandout() != 0 && r.own(p, id) == nil && !over {
+			r.log(r.adoption(&api.Sighting{Pilot: p.claims(), Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), nil)
 		}
 	}
 	for _, h := range p.request.GetHeld() {

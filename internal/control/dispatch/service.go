@@ -74,6 +74,14 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	handle(path, h, api.Role_ROLE_SITE)
 }
 
+// Attempts counts those that are live. It is 0 unless this member leads.
+func (s *Service) Attempts() int64 {
+	if r := s.current.Load(); r != nil {
+		return r.tracked.Load()
+	}
+	return 0
+}
+
 // Lead dispatches until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
 	for failures := 1; ; failures++ {

@@ -8,7 +8,10 @@ import (
 // logStays tells the log of the attempts that p still has though they have ended, so that their visits to its host are whole.
 func (r *reconciler) logStays(p *pilot) {
 	stay := func(id *api.AttemptID, wall, saved float64) {
-		if r.own(p, id) == nil {
+		if r.own(p, id) != nil {
+			return
+		}
+		if o, _ := p.findOver(id); !o.finished { // a busy pilot repeats most reports before it hears that they are settled
 			r.logStay(p, id, wall, saved)
 		}
 	}
