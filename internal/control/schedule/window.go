@@ -18,6 +18,9 @@ const (
 	// chunk is the number of jobs read at once, and chunksPerFill bounds the time of one Match.
 	chunk         = 32
 	chunksPerFill = 16
+	// chunksToGrow is how many one Match adds to a window that has its default size, beyond what free cores will take.
+	// It takes half a minute to fill the largest, and slots must not wait for that.
+	chunksToGrow = 3
 )
 
 // A jobNumber names a job with all its pieces.
@@ -120,6 +123,10 @@ func (s *Scheduler) find(id JobID, test func(*state.Job) bool) *state.Job {
 func (s *Scheduler) fill() (more bool) {
 	limit := max(s.state.Config.Window, min(windowPerCore*s.state.Cores, maxWindow))
 	full := func() bool { return len(s.state.Window) >= limit || s.inputs >= inputsPerJob*limit }
+	enough := max(s.state.Config.Window, len(s.state.Window)) + chunksToGrow*chunk
+	for _, r := range s.state.Regions {
+		enough += r.Cores - r.Busy
+	}
 	for range chunksPerFill {
 		if len(s.state.Feeds) == 0 {
 			return false
@@ -130,6 +137,8 @@ func (s *Scheduler) fill() (more bool) {
 				return false
 			}
 			n = state.FeedFloor
+		} else if len(s.state.Window) >= enough {
+			break
 		}
 		sp := s.state.Next(f, n)
 		for _, j := range s.state.Queue.Waiting(sp.Task.ID, sp.From, sp.To) {
