@@ -142,7 +142,7 @@ func Run(ctx context.Context, n *node.Node) error {
 						auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() })
 					},
 					archive.Lead,
-					spaceCollections,
+					func(ctx context.Context) { spaceCollections(ctx, dispatcher.Attempts) },
 					func(ctx context.Context) { rewindTime(ctx, log) },
 					disk.lead,
 					stores.lead,
