@@ -104,6 +104,7 @@ type OutageResult struct {
 type FailoverResult struct {
 	OutageResult
 	RecoverS    *float64 `json:"recover_s"`             // until under a tenth of a second's slots stood empty; null if over half a lease
+	KnownS      *float64 `json:"known_s"`               // until the new leader counted every pilot, and so knew every job; null if over a lease and a quarter
 	BacklogPerS float64  `json:"backlog_commits_per_s"` // from RebindS until then
 	LeasesLost  int64    `json:"leases_lost"`           // running attempts stopped, or bound elsewhere, within a lease and a quarter
 }

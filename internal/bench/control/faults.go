@@ -101,6 +101,8 @@ func (r *run) failover(ctx context.Context) error {
 		return err
 	}
 	result := &FailoverResult{OutageResult: outage}
+	known := make(chan *float64, 1)
+	go func() { known <- r.timeRollCall(ctx, killed) }()
 	// A leader that cannot keep up with the peak never clears its backlog.
 	resumed, commits := time.Now(), f.ended.Load()
 	recovered := func() bool { return float64(f.idle.Load()) < r.Rate/10 }
@@ -115,7 +117,28 @@ func (r *run) failover(ctx context.Context) error {
 	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
 	err = errors.Join(flow.Sleep(ctx, r.Lease*5/4-time.Since(killed)), r.quiesce(ctx))
 	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
+	result.KnownS = <-known
 	return err
+}
+
+// timeRollCall returns the seconds from a kill until the leader counts every pilot, or nil if that takes over a lease and a quarter.
+func (r *run) timeRollCall(ctx context.Context, killed time.Time) *float64 {
+	ctx, cancel := context.WithDeadline(ctx, killed.Add(r.Lease*5/4))
+	defer cancel()
+	for flow.Sleep(ctx, time.Second/4) == nil {
+		state, _ := r.grid.admin.Overview.Grid(ctx, new(api.GridRequest))
+		missing := r.Pilots
+		if reclaim := r.result.Reclaim; reclaim != nil {
+			missing -= reclaim.Reclaimed
+		}
+		for _, site := range state.GetSites() {
+			missing -= int(site.GetPilots())
+		}
+		if missing <= 0 {
+			return new(time.Since(killed).Seconds())
+		}
+	}
+	return nil
 }
 
 // reclaim takes 30% of the first site's pilots within a lease. Every third gets no notice, and
