@@ -29,7 +29,7 @@ type sighting struct {
 func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
 	v := sighting{File: f, stamps: f.GetStamps(), hash: f.GetHash(), floor: floor, claimant: claimant}
 	v.pinned, v.otherNames = f.GetPinned() && f.Adler32 == nil && len(v.stamps) > 0, f.GetOtherNames()
-	if !v.agreed() {
+	if !v.agreed() && len(p.GetRegistrations()) > 0 {
 		v.lagging = p.lagging(v)
 	}
 	return v

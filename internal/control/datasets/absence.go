@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -75,12 +76,16 @@ func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l 
 
 // findLeads returns one for each origin and folder, a wanted one if there is any. A file that no origin has been seen with may be at any.
 func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originListing, in scope) (map[copyAt]lead, error) {
-	listedAt := make(map[string][]string, len(l.files))
-	for _, f := range l.files {
-		listedAt[f.GetPath()] = append(listedAt[f.GetPath()], f.GetOrigins()...)
-	}
+	listed := sync.OnceValue(func() map[string][]string { // most folders are new to the catalogue
+		at := make(map[string][]string, len(l.files))
+		for _, f := range l.files {
+			at[f.GetPath()] = append(at[f.GetPath()], f.GetOrigins()...)
+		}
+		return at
+	})
 	leads := map[copyAt]lead{}
 	consider := func(name string, known catalog.Copies) error {
+		listedAt := listed()
 		for _, n := range origins {
 			origin, folder := n.GetName(), path.Dir(name)
 			seen := slices.Contains(known.Seen, origin)

@@ -194,7 +194,7 @@ func (n *listedName) inodes() (all []inode) {
 
 // join ties together the names that lead to one inode on any server, and marks those on whose copies that rests.
 func join(names []*listedName) {
-	earliest := map[inode]*listedName{}
+	earliest := make(map[inode]*listedName, len(names))
 	for rank, n := range names {
 		inodes := n.inodes()
 		if n.ties = (ties{rank: rank, follows: n.onlyFollows(earliest)}); n.follows {

@@ -73,7 +73,15 @@ func (ls *lister) listNamed(ctx context.Context, origins []*api.Node, paths []st
 	if err != nil {
 		return nil, nil, err
 	}
-	isFile := pathsOf(l.files)
+	isFile := make(map[string]bool, len(paths))
+	for _, path := range paths {
+		isFile[path] = false
+	}
+	for _, f := range l.files {
+		if _, named := isFile[f.GetPath()]; named {
+			isFile[f.GetPath()] = true
+		}
+	}
 	for _, path := range paths {
 		switch cause := l.unproven[path]; {
 		case isFile[path]: // one copy is all of it

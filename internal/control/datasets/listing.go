@@ -139,7 +139,7 @@ func originError(origin *api.Node, err error) error {
 }
 
 func (svc *Service) archiveAt(origin *api.Node) api.ArchiveClient {
-	return api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress())
+	return api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)) // which would take a quarter of a listing's time
 }
 
 // listOrigin goes on for as long as the origin makes progress, and tells grow of what it gathers. It also returns what came before an error.
@@ -159,6 +159,7 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 		return l, err
 	}
 	defer stream.Close()
+	at := []string{origin.GetName()}
 	for stream.Receive() {
 		watchdog.Heard()
 		page, before := stream.Msg(), len(l.files)+len(l.empty)
@@ -185,7 +186,7 @@ func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []stri
 			if keep != nil && !keep(f.GetPath()) {
 				continue
 			}
-			listed := listedFile{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()}, inodes: append(others[i], 0)}
+			listed := listedFile{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: at, Stamps: f.GetStamps()}, inodes: append(others[i], 0)}
 			if i < min(len(page.GetInodes()), len(page.GetLinked())) {
 				listed.inodes[len(others[i])], listed.linked = page.GetInodes()[i], page.GetLinked()[i]
 			}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -108,11 +109,17 @@ func localEntry(name string, info fs.FileInfo, linked bool) Entry {
 	if st.Ctim.Nsec == 0 {
 		tick = 2 * time.Second // the file system keeps only seconds, or pairs of them
 	}
+	times, inode := timeText(st.Mtim)+" "+timeText(st.Ctim), strconv.FormatUint(st.Ino, 10)
 	return Entry{
-		Path: name, Size: info.Size(), Stamp: stamp(fmt.Sprint(st.Mtim, st.Ctim)), Mark: stamp(fmt.Sprint(st.Ino)),
+		Path: name, Size: info.Size(), Stamp: stamp(times), Mark: stamp(inode),
 		Settle: settle(time.Unix(st.Ctim.Unix()), tick),
-		Inode:  stamp(fmt.Sprint(st.Dev, st.Ino, st.Size, st.Mtim, st.Ctim)), Linked: linked,
+		Inode:  stamp(strconv.FormatUint(st.Dev, 10) + " " + inode + " " + strconv.FormatInt(st.Size, 10) + " " + times), Linked: linked,
 	}
+}
+
+// timeText is fmt.Sprint(t), without its cost. The catalogue has stamps of this text.
+func timeText(t syscall.Timespec) string {
+	return "{" + strconv.FormatInt(t.Sec, 10) + " " + strconv.FormatInt(t.Nsec, 10) + "}"
 }
 
 func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
