@@ -52,29 +52,29 @@ func Overlaid(below, top map[string]string) map[string]string {
 
 // Seeded reports whether a job's steps are given seeds.
 func Seeded(spec *api.TaskSpec, plan *queue.Plan) bool {
-	return spec.GetProgram().GetResult() == "" && (fillsSeed(spec, plan) || jobUses(spec, plan, api.StepName) && !spec.GetReuse())
+	return spec.GetProgram().GetResult() == "" && (fillsSeed(spec, plan) || jobUses(spec, plan, "{"+api.StepName+"}") && !spec.GetReuse())
 }
 
 // fillsSeed reports whether a job's command has {seed}, as neither a label nor text.
 func fillsSeed(spec *api.TaskSpec, plan *queue.Plan) bool {
 	_, labelled := plan.GetLabels()[api.SeedName]
 	labelled = labelled || slices.ContainsFunc(spec.GetEach(), func(s *api.Sweep) bool { return s.GetName() == api.SeedName })
-	return !labelled && !slices.Contains(spec.GetText(), api.SeedName) && jobUses(spec, plan, api.SeedName)
+	return !labelled && !slices.Contains(spec.GetText(), api.SeedName) && jobUses(spec, plan, "{"+api.SeedName+"}")
 }
 
-func jobUses(spec *api.TaskSpec, plan *queue.Plan, name string) bool {
+func jobUses(spec *api.TaskSpec, plan *queue.Plan, placeholder string) bool {
 	words := spec.GetProgram().GetCommand()
 	if len(plan.GetArgs()) > 0 {
 		words = slices.Concat(words, plan.GetArgs())
 	}
-	return uses(words, "{"+name+"}")
+	return uses(words, placeholder)
 }
 
 // TakesMeta reports whether some of a job's metadata may be filled in.
 func TakesMeta(spec *api.TaskSpec, plan *queue.Plan) bool {
 	p := spec.GetProgram()
 	return len(plan.GetMeta()) > 0 && slices.ContainsFunc([][]string{p.GetCommand(), plan.GetArgs(), p.GetMerge(), p.GetOutputs()},
-		func(words []string) bool { return uses(words, "{"+api.MetaPrefix) }) || jobUses(spec, plan, api.StepName)
+		func(words []string) bool { return uses(words, "{"+api.MetaPrefix) }) || jobUses(spec, plan, "{"+api.StepName+"}")
 }
 
 // lackOfMeta says why a job cannot fill a key.
