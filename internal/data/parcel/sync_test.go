@@ -33,3 +33,23 @@ func TestAFileIsOnTheDiskBeforeItsName(t *testing.T) {
 		t.Errorf("synced %q, %v; want %q", synced, err, want)
 	}
 }
+
+func TestAnEmptyFileNeedsOnlyItsFoldersSync(t *testing.T) {
+	dir := t.TempDir()
+	p, err := New([]Source{Bytes("new", nil), Bytes("stale", nil)}, nil)
+	root, rootErr := os.OpenRoot(dir)
+	if err := errors.Join(err, rootErr, os.WriteFile(dir+"/stale", []byte("1"), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
+	syncs := 0
+	err = p.unpackDurably(root, p.Files, func(int64) io.Reader { return strings.NewReader("") }, func(*os.File) error { syncs++; return nil })
+	if err != nil || syncs != 2 {
+		t.Errorf("%d syncs, %v; want one for the file that is replaced, and one for the folder", syncs, err)
+	}
+	for _, f := range p.Files {
+		if data, err := root.ReadFile(f.Name); err != nil || len(data) > 0 {
+			t.Errorf("%s has %q, %v", f.Name, data, err)
+		}
+	}
+}

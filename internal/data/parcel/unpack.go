@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path"
+	"strings"
 
 	"lukechampine.com/blake3"
 
@@ -31,7 +32,7 @@ func (m *Manifest) unpack(root *os.Root, files []File, from func(int64) io.Reade
 	hasher, buf := blake3.New(32, nil), m.buffer()
 	for _, f := range files {
 		hasher.Reset()
-		if f.presentIn(root, hasher, buf, sync) {
+		if f.Size == 0 && f.createEmpty(root, hasher, buf) || f.presentIn(root, hasher, buf, sync) {
 			continue
 		}
 		hasher.Reset()
@@ -40,6 +41,15 @@ func (m *Manifest) unpack(root *os.Root, files []File, from func(int64) io.Reade
 		}
 	}
 	return nil
+}
+
+// createEmpty reports whether it has made f, which has no bytes to wait for or to sync. Most jobs have such a log.
+func (f File) createEmpty(root *os.Root, hasher *blake3.Hasher, buf []byte) bool {
+	if f.Executable || f.finish(io.Discard, strings.NewReader(""), hasher, 0, buf) != nil {
+		return false
+	}
+	made, err := root.OpenFile(f.Name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	return err == nil && made.Close() == nil
 }
 
 func (f File) presentIn(root *os.Root, hasher *blake3.Hasher, buf []byte, sync func(*os.File) error) bool {
