@@ -25,6 +25,7 @@ type backlog struct {
 	bound    map[uint64]int                // by task that streams: how many bindings have been sent
 	chained  map[uint64]bool               // by task, once it is known: its inputs are other tasks' outputs
 	holding  map[uint64]bool               // tasks whose hold is on its way to the log
+	doubted  map[uint64][]*api.Sighting    // by task: handouts that may be lost, whose jobs are kept from the scheduler
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
 	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach

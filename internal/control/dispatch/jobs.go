@@ -36,6 +36,7 @@ type attempt struct {
 	parked       bool    // its output is on its region's caches
 	carrier      string  // the relay that takes that to the stores
 	carriedUntil float64
+	stuckSince   float64 // when that relay first said that it gets nowhere
 
 	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
 

@@ -73,6 +73,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.backlog = &backlog{
 		generation: g, sites: r.sites, opening: r.noteIdle, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		chained: map[uint64]bool{}, holding: map[uint64]bool{}, unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{},
+		doubted: map[uint64][]*api.Sighting{},
 	}
 	r.pins = &pins{generation: g, attempts: r.attempts, inherited: map[string][]schedule.AttemptID{}}
 	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}

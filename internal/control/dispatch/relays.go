@@ -69,13 +69,17 @@ func (r *reconciler) relay(caller *api.Claims, session string) *relay {
 		rel = &relay{}
 		r.relays[key] = rel
 	}
-	if r.contact[caller.GetRegion()] == nil {
-		r.contact[caller.GetRegion()] = &contact{back: r.now}
-	}
-	r.contact[caller.GetRegion()].hear(r)
+	r.hearRegion(caller.GetRegion())
 	rel.hear(r)
 	rel.broken = false
 	return rel
+}
+
+func (r *reconciler) hearRegion(name string) {
+	if r.contact[name] == nil {
+		r.contact[name] = &contact{back: r.now}
+	}
+	r.contact[name].hear(r)
 }
 
 func (r *reconciler) sweepRelays() {

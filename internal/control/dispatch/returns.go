@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -40,6 +41,7 @@ func (s stocks) Return(ctx context.Context, req *api.ReturnRequest) (*api.Return
 	verdicts, answer := make([]api.ReturnResponse_Verdict, len(asks)), make(chan bool, 1)
 	r.post(func() {
 		returns{r}.expectOthers()
+		r.hearRegion(auth.Caller(ctx).GetRegion())
 		for i, sighting := range req.GetSightings() {
 			returns{r}.take(auth.Caller(ctx), sighting, len(asks[i].GetRequest().GetHeld()) > 0, &verdicts[i])
 		}
@@ -64,7 +66,9 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 		return nil
 	}
 	op := &queue.Op{}
-	if a := live(); a == nil {
+	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && r.doubt(s) {
+		return
+	} else if a == nil {
 		op = r.adoption(s)
 	} else if why := stock.Refusal(r.dir, s, a.task.User); why != "" {
 		r.abort(a, api.Cause_CAUSE_STOPPED, why)
@@ -78,14 +82,70 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 			return
 		case a == nil || !stock.Reported(report):
 			*verdict = api.ReturnResponse_VERDICT_SETTLED
-		case report.GetParked() != nil && !short && (a.carrier == relay.GetName() || r.now >= a.carriedUntil):
-			*verdict, a.carrier, a.carriedUntil = api.ReturnResponse_VERDICT_CARRY, relay.GetName(), r.now+vouchLeases*r.lease()
+		case report.GetParked() != nil && !short && r.carries(relay.GetName(), a, s.GetStuck()):
+			*verdict = api.ReturnResponse_VERDICT_CARRY
 		}
 		if a != nil && report.GetOutcome() != api.Outcome_OUTCOME_LOST {
 			a.vouchedUntil, a.parked = r.now+vouchLeases*r.lease(), a.parked || report.GetParked() != nil
 			r.withdrawOffer(a)
 		}
 	})
+}
+
+// carries reports whether a relay is to take a's parked output to the stores. One that is stuck gives way to one that is not.
+// If none can, the job runs again, unless its output would then find the stores full too.
+func (r returns) carries(relay string, a *attempt, stuck bool) bool {
+	if a.carrier != relay && r.now < a.carriedUntil && (stuck || a.stuckSince == 0) {
+		return false
+	}
+	a.carrier, a.carriedUntil, a.stuckSince = relay, r.now+vouchLeases*r.lease(), cmp.Or(a.stuckSince, r.now)
+	if !stuck {
+		a.stuckSince = 0
+	} else if r.now >= a.stuckSince+orphanLeases*r.lease() && !r.health.Stores.Full {
+		r.abort(a, api.Cause_CAUSE_GRID, "no relay could take its output from the caches to the stores")
+	}
+	return true
+}
+
+// doubt reports whether it is too early to believe that a handout is lost: its relay may only have restarted, and its pilot or
+// another relay know better. Its job waits meanwhile, since it may yet commit or leave saves.
+func (r returns) doubt(s *api.Sighting) bool {
+	id := attemptID(s.GetReport().GetId())
+	if id.Handout == 0 || r.hasSpoken(s.GetPilot().GetRegion()) {
+		return false
+	}
+	if j := r.job(id.JobID); j != nil && j.Waiting && len(j.History.GetPieces()) == 0 {
+		r.backlog.sched.Withdraw(id.JobID)
+		r.backlog.doubted[id.Task] = append(r.backlog.doubted[id.Task], s)
+	}
+	return true
+}
+
+// hasSpoken reports whether a region has been in touch for long enough that all its pilots have been heard.
+func (r returns) hasSpoken(region string) bool {
+	c := r.contact[region]
+	return c != nil && !c.silent(r.reconciler) && r.now > c.back+r.lease()
+}
+
+// endDoubts logs the doubted handouts whose time is up. That changes nothing for those that have been adopted since.
+func (r returns) endDoubts() {
+	for task, doubted := range r.backlog.doubted {
+		r.backlog.doubted[task] = slices.DeleteFunc(doubted, func(s *api.Sighting) bool {
+			region, id := s.GetPilot().GetRegion(), attemptID(s.GetReport().GetId()).JobID
+			switch c := r.contact[region]; {
+			case r.hasSpoken(region):
+				r.log(r.adoption(s), func(bool) { r.backlog.offer(id) })
+			case c.silent(r.reconciler):
+				r.backlog.offer(id)
+			default:
+				return false
+			}
+			return true
+		})
+		if len(r.backlog.doubted[task]) == 0 {
+			delete(r.backlog.doubted, task)
+		}
+	}
 }
 
 // adoption returns what to log for an attempt that is not live. For any but a handout that is nothing.
@@ -142,11 +202,12 @@ func (r returns) pushed(region string) {
 }
 
 func (r returns) sweep() {
+	r.endDoubts()
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		switch c := r.contact[region.GetName()]; {
 		case c == nil && r.now > r.lease()/2+dial.MatchmakerSilence.Seconds(), c != nil && c.silent(r.reconciler):
 			r.stocks.SetAway(region.GetName(), true)
-		case c != nil && r.now > c.back+r.lease(): // it may have no pilots left
+		case r.hasSpoken(region.GetName()): // it may have no pilots left
 			r.pushed(region.GetName())
 		}
 	}

@@ -19,7 +19,11 @@ func (g *grid) stocked() *api.Binding {
 }
 
 func (p *pilot) returned(report *api.Report) api.ReturnResponse_Verdict {
-	sighting := &api.Sighting{Pilot: &api.Claims{Name: "p", Site: "s0", Region: "r0"}, Incarnation: p.id, Report: report}
+	return p.sighted(&api.Sighting{Report: report})
+}
+
+func (p *pilot) sighted(sighting *api.Sighting) api.ReturnResponse_Verdict {
+	sighting.Pilot, sighting.Incarnation = &api.Claims{Name: "p", Site: "s0", Region: "r0"}, p.id
 	stocks := api.NewStocksClient(p.g.relay.Control, dial.MatchmakerURL)
 	return must(stocks.Return(p.g.t.Context(), &api.ReturnRequest{Sightings: []*api.Sighting{sighting}})).GetVerdicts()[0]
 }
@@ -74,5 +78,27 @@ func TestASilentRegionsAttemptsStayLiveWhileNobodyTakesThem(t *testing.T) {
 	time.Sleep(dial.MatchmakerSilence + 10*200*time.Millisecond)
 	if j := g.job(task); !slices.ContainsFunc(j.Earlier, (*queue.Run).Live) {
 		t.Errorf("%v was given up: %v", b.GetId(), j.History)
+	}
+}
+
+func TestAJobRunsAgainIfNoRelayCanCarryItsOutput(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 0.5})
+	p, id := g.pilot("p"), g.stocked().GetId()
+	parked := &api.Sighting{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Parked: &api.Parked{}}, Stuck: true}
+	if v := p.sighted(parked); v != api.ReturnResponse_VERDICT_CARRY {
+		t.Fatalf("the first verdict is %v", v)
+	}
+	g.eventually("it is given up", func() bool { return p.sighted(parked) == api.ReturnResponse_VERDICT_SETTLED })
+	if j := g.job(id.GetTask()); !j.Waiting || j.History.GetTries() > 0 {
+		t.Errorf("the job is %s: %v", j.State, j.History)
+	}
+}
+
+func TestAPilotMayContradictARelayThatHasLostSightOfIt(t *testing.T) {
+	g := start(t, nil)
+	p, b := g.pilot("p"), g.stocked()
+	p.returned(&api.Report{Id: b.GetId(), Outcome: api.Outcome_OUTCOME_LOST})
+	if p.succeed(b, "a", "b"); g.job(b.GetId().GetTask()).State != queue.Committed {
+		t.Errorf("its result was dropped: %v", g.job(b.GetId().GetTask()).History)
 	}
 }

@@ -24,7 +24,7 @@ func (b *backlog) sweep() {
 	}
 	n := min(len(b.toLookAt), tasksPerSweep)
 	for _, task := range b.toLookAt[:n] {
-		if b.tasks[task] == nil || b.holding[task] || b.sched.HasWaiting(task) {
+		if b.tasks[task] == nil || b.holding[task] || b.doubted[task] != nil || b.sched.HasWaiting(task) {
 			continue
 		}
 		if p, err := queue.ReadProgress(b.db, task); b.check(err) && p.GetWaiting() > 0 {

@@ -149,10 +149,11 @@ func (s stocking) endedTask(id uint64) *task {
 	return &task{Task: &Task{ID: id, User: info.GetUser(), Group: cmp.Or(info.GetGroups()...)}, owner: s.user(info.GetUser()), progress: s.progressOf(id)}
 }
 
-// refusal says why a handout may neither commit nor go on, if it may not. Of two that have yet to finish, the older goes on.
+// refusal says why a handout may neither commit nor go on, if it may not. Of two that have yet to finish, the one that is further on does.
 func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool, quota int64) (api.Cause, string) {
-	older := func(other *Run) bool {
-		return other.Live() && other.GetAttempt().GetStartedMs() <= c.GetRun().GetAttempt().GetStartedMs()
+	age := func(r *Run) float64 { return float64(s.now-r.GetAttempt().GetStartedMs()) / 1000 }
+	ahead := func(other *Run) bool {
+		return other.Live() && h.GetSavedS()+age(other) >= max(age(c.GetRun()), c.GetReport().GetUsage().GetSavedS())
 	}
 	switch {
 	case at == committed:
@@ -165,7 +166,7 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 		return api.Cause_CAUSE_STOPPED, c.GetRefusal()
 	case !commits && c.GetReport().GetOutcome() != api.Outcome_OUTCOME_UNSPECIFIED:
 		return api.Cause_CAUSE_STOPPED, "its pilot reported no stored output of the whole job"
-	case !commits && (len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), older)):
+	case !commits && (len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), ahead)):
 		return api.Cause_CAUSE_OUTRUN, "another attempt was under way when the leader heard of it"
 	}
 	if reason := books(s).overQuota(t, quota); reason != "" && at == waiting {
@@ -205,7 +206,8 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 	a.Outcome, a.Cause, a.ExitCode, a.Reason, a.Usage = r.GetOutcome(), retry.CauseOf(r), r.GetExitCode(), clip(r.GetReason()), r.GetUsage()
 	a.EndedMs = a.GetStartedMs()
 	a.EndedMs = min(a.GetStartedMs()+int64(wallSeconds(a)*1000), s.now)
-	a.Outlived = at != waiting && at != held || len(h.GetPieces()) > 0 || !(a.GetUsage().GetSavedS() > h.GetSavedS()) || retry.CostsTry(a.GetOutcome())
+	better := a.GetUsage().GetSavedS() > h.GetSavedS() || h.GetSavedS() == 0 && a.GetOutcome() == api.Outcome_OUTCOME_LOST // which may have saved untold
+	a.Outlived = at != waiting && at != held || len(h.GetPieces()) > 0 || !better || retry.CostsTry(a.GetOutcome())
 	savedBefore := a.GetUsage().GetSavedS()
 	if !a.GetOutlived() {
 		savedBefore, h.SavedS = h.GetSavedS(), savedBefore

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -22,8 +23,6 @@ const (
 	returnsPerLease = 2
 	// carriers is how many parked outputs go to the stores at once.
 	carriers = 16
-	// carryLeases is how long it may be since a parked output could first not be read, before it counts as lost.
-	carryLeases = checkpoint.WaitLeases
 )
 
 // A returner tells the leader what the ledger has seen, and takes parked outputs to the stores.
@@ -33,6 +32,7 @@ type returner struct {
 	stores     *storeclient.Client
 	turns      chan struct{} // has a token for each output under way
 	carried    sync.Map      // by api.AttemptKey: those that are, or wait for their turn
+	headway    headway
 	working    sync.WaitGroup
 	discarding sync.Mutex
 }
@@ -56,6 +56,9 @@ func (r *relay) returnSightings(ctx context.Context) error {
 		r.mu.Unlock()
 		if !led {
 			continue
+		}
+		if owed != nil || len(due) == 0 {
+			rt.headway.Store(nil)
 		}
 		if owed != nil || time.Since(full) >= n.Directory().Lease()/returnsPerLease {
 			full = time.Now()
@@ -85,8 +88,15 @@ func (rt *returner) tell(ctx context.Context, due []*api.Sighting, anyway bool) 
 		for bytes := 0; n < min(len(due), maxBatch) && bytes < maxBatchBytes; n++ {
 			bytes += proto.Size(due[n])
 		}
+		req := &api.ReturnRequest{Sightings: due[:n]}
+		if rt.headway.stuck(rt.node.Directory().Lease()) {
+			req = proto.CloneOf(req)
+			for _, s := range req.GetSightings() {
+				s.Stuck = true
+			}
+		}
 		call, cancel := rt.deadline(ctx)
-		resp, err := rt.stocks.Return(call, &api.ReturnRequest{Sightings: due[:n]})
+		resp, err := rt.stocks.Return(call, req)
 		cancel()
 		if err != nil {
 			return err
@@ -117,6 +127,7 @@ func (rt *returner) follow(ctx context.Context, report *api.Report, carry bool) 
 	}
 	wanted, cancel := context.WithCancel(ctx)
 	rt.carried.Store(key, cancel)
+	rt.headway.CompareAndSwap(nil, new(time.Now()))
 	rt.working.Go(func() {
 		defer cancel()
 		defer rt.carried.Delete(key)
@@ -147,22 +158,45 @@ func (rt *returner) discard(ctx context.Context, report *api.Report) {
 	rt.caches.DiscardParked(ctx, report.GetId(), report.GetParked())
 }
 
-// carry waits for the stores for as long as the leader wants the output, but not so long for the caches.
+// carry goes on for as long as the leader wants the output, unless the caches have lost it or the stores refuse it.
 func (rt *returner) carry(ctx context.Context, report *api.Report) (stored *api.Stored, err error) {
-	for range carryLeases * looksPerLease {
+	read := &progress{headway: &rt.headway}
+	read.left.Store(2 * report.GetParked().GetSize())
+	for {
 		select {
 		case rt.turns <- struct{}{}:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), func(p *parcel.Parcel) (err error) {
+		err = rt.caches.PassOn(ctx, report.GetId(), report.GetParked(), read, func(p *parcel.Parcel) (err error) {
 			stored, err = rt.stores.Put(ctx, report.GetParked().GetOutputCapability(), api.AttemptObject(report.GetId()), p)
 			return err
 		})
 		<-rt.turns
-		if err == nil || errors.Is(err, checkpoint.ErrLost) || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
-			break
+		final := slices.ContainsFunc([]error{nil, checkpoint.ErrLost, storeclient.ErrGone, storeclient.ErrRefused, storeclient.ErrTooLarge}, func(e error) bool { return errors.Is(err, e) })
+		if final || !sleep(ctx, rt.node.Directory().Lease()/looksPerLease, nil) {
+			return stored, err
 		}
 	}
-	return stored, err
+}
+
+// headway is when carrying last got further, or began. It is nil if none has begun since the ledger was empty or the relay alone.
+type headway struct{ atomic.Pointer[time.Time] }
+
+func (h *headway) stuck(lease time.Duration) bool {
+	at := h.Load()
+	return at != nil && time.Since(*at) > max(lease, 4*liveness.Patience(lease))
+}
+
+// progress counts the bytes of one output. Sending them again and again is no headway.
+type progress struct {
+	*headway
+	left atomic.Int64
+}
+
+func (p *progress) Write(data []byte) (int, error) {
+	if p.left.Add(-int64(len(data))) >= 0 {
+		p.Store(new(time.Now()))
+	}
+	return len(data), nil
 }

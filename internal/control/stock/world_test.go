@@ -181,6 +181,10 @@ func (w *world) logOp(id *api.AttemptID, op *queue.Op) {
 	before := w.job(id.GetTask(), id.GetJob())
 	w.do(&queue.Command{Kind: &queue.Command_Batch{Batch: &queue.Batch{Ops: []*queue.Op{op}}}})
 	j := w.job(id.GetTask(), id.GetJob())
+	live := slices.DeleteFunc(slices.Clone(j.Earlier), func(r *queue.Run) bool { return !r.Live() })
+	if slices.ContainsFunc(live, (*queue.Run).Handout) && (len(live) > 1 || len(before.History.GetPieces()) > 0) {
+		w.t.Fatalf("a handout is live beside another attempt, or in place of pieces: %v", j.History)
+	}
 	if j.State != queue.Committed || before.State == queue.Committed {
 		return
 	}

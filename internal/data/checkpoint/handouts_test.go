@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"io"
 	"testing"
 
 	"example.org/tess/api"
@@ -35,7 +36,7 @@ func TestHandoutsOfOneTicketKeepApart(t *testing.T) {
 			t.Errorf("handout %d: loaded %v: %v", i, loaded, err)
 		}
 		passOn := func() error {
-			return r.client.PassOn(t.Context(), id, parked, func(p *parcel.Parcel) error {
+			return r.client.PassOn(t.Context(), id, parked, io.Discard, func(p *parcel.Parcel) error {
 				body := p.Open()
 				defer body.Close()
 				return parcel.Verify(body, of(i).Hash)
