@@ -30,3 +30,19 @@ I assumed that bounded answers meant bounded work. Timing the views with 9.7M jo
 
 The other views took 10 to 30 ms. The command line had the same two costs, and lost them too. Present figures are in
 [the page's documentation](../docs/web.md).
+
+## Changing things, and downloads
+
+Cancel, retry and downloads could be served by the matchmaker like the rest. They are answered by `tess web` instead: outputs then never cross a matchmaker, and the one
+server that a browser talks to is the one that checks where a request came from. The secret path already keeps other sites out, but addresses get pasted, so Go's check of
+`Sec-Fetch-Site` stands behind it. That also tells one loopback port from another. An output that ran as a page would know the secret, so it is only ever an attachment.
+
+## Five faults that a browser showed
+
+| Fault | Change | Not chosen |
+|---|---|---|
+| No finish time for one wave | [Progress by steps](progress.md) | |
+| Jobs that had crashed twice were plain "queued" | The same reading of jobs finds used tries | A count in the log, which would be exact for large tasks |
+| Restarted matchmakers had empty charts | Each copies the others' samples when it starts | A file on disk: one more stored format, and it would still lack the time that the member was away |
+| A refresh lost clicks and focus, and a log slid away | Elements are changed in place, and not while a button is down. A log that is scrolled back is left alone, and a link gives all of it. | Paging by offsets, which mean nothing beyond a log's cut |
+| Searches found nothing | Datasets match by words, as tasks did, and a job's full name is looked up | |

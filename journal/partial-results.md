@@ -1,0 +1,50 @@
+# An answer that sharpens
+
+An independent model tester ran an ordinary analysis. Over halfway through, `get --partial` fetched nothing, since a map's jobs are large and commit at the end,
+and `max_jobs=1` ran the whole dataset. The aim was a first partial result within 5 s on a busy grid with warm data, at under 2% of the task.
+
+## Where the finished steps are read
+
+| Option | |
+|---|---|
+| Pilots send outputs up with their requests, as they do live logs | Histograms are megabytes, and all would pass through the leader. Finished pieces have no pilot. Not built. |
+| A job on the grid merges what there is | It needs a slot and a start of Python for each look, and applies a user's merge twice. Not built. |
+| **The client reads saves and parts from the caches** | Every finished step is there already, and has passed the checks on its run. A task that nobody watches pays nothing. The client must reach the caches. |
+
+Listing a job's saves and then fetching one would lose a race whenever steps are shorter than the client's round trip. So one request finds the newest and reads it,
+and names the contents that the client has. An attempt's capability can also write and delete, so watchers have a claim of their own.
+
+No step counts twice because of one rule in the client: a run is taken only if it shares no step with one that it has. Any attempt's run of some steps is right,
+even a racer's or a stale one's, so the log need not be asked which counts. Keeping the older run means that the share never falls when a cache is wiped.
+Where two attempts cut differently, a gap of a run or two stays until the job commits.
+
+The share was first weighed by bytes wherever no pilot had opened a file. Small files are mostly header, so the first test had to allow an error of 70%.
+The command now counts the other files itself when there are at most 64. Beyond that it would pull megabytes for each to a laptop.
+
+## Early ranges
+
+Ranges last 4.5 minutes after one trial of 1/256 of a file. That trial gives a first value as early as anything could, and then nothing for minutes. With `preview` they last a second, and then a
+third of the time so far, which is about 20 more steps in ten minutes. They never last under 50 times a step's fixed cost, nor under 4 s for each megabyte of output.
+
+I had assumed that a step of a program that stays up costs milliseconds. A columnar function with 20 variations costs about 0.5 s a call on a busy machine, however few its events.
+Learning that takes two short runs for each pilot and dataset, and those are most of what `preview` costs.
+
+## Spreading
+
+Jobs started in order, and stayed whole while others waited, so with more datasets than slots some showed nothing for half the task.
+
+| Option | |
+|---|---|
+| Cut a short first piece from every job | Each dataset needs its own start of Python, so a small map would start twice as many. Not built. |
+| **The pilot gives up its other steps if they are long** | It knows its start and its pace. The job must be 25 starts long to give way to a dataset, and the piece 100 to give way to other files. |
+| Rank untouched parts higher on the boards | Built. A task's jobs can be on different boards, and the rest of an urgent one then still went first. It also changed the order among users. |
+| **The task wins a slot as before, and gives it to its most untouched part** | It takes less code, no task gains a slot, and other tasks' nights are unchanged. |
+
+With six datasets on four slots, all had a value after about 10 s in some runs and after 115 s in others. I blamed the boards, and then the threshold, which was relative to the piece. Both were faults,
+but the slow runs stayed. An empty file had been first to reach the cache, and its piece counted as the dataset's beginning. With that mended, six runs of six took under 20 s.
+
+## Samples
+
+Whole files would read least, but 1% of twelve files is no sample, and the scale would not be known. So every file gives its share. Ten stretches in each made a 1% sample
+take 25 s where all took 41 s: 180 calls at half a second. Stretches now come to about 32 in a task, and at least one in a file, which took 11 s on the same busy machine.
+The price is that a small dataset's sample changes when files join its task. Entry 0 is never taken, since a program would copy all of a file's sum of weights with it.
