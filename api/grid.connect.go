@@ -62,6 +62,8 @@ const (
 	AdminSetNodeStateProcedure = "/tess.v1.Admin/SetNodeState"
 	// AdminRotateKeyProcedure is the fully-qualified name of the Admin's RotateKey RPC.
 	AdminRotateKeyProcedure = "/tess.v1.Admin/RotateKey"
+	// AdminNoteBackupProcedure is the fully-qualified name of the Admin's NoteBackup RPC.
+	AdminNoteBackupProcedure = "/tess.v1.Admin/NoteBackup"
 	// LoginGetProviderProcedure is the fully-qualified name of the Login's GetProvider RPC.
 	LoginGetProviderProcedure = "/tess.v1.Login/GetProvider"
 	// LoginExchangeProcedure is the fully-qualified name of the Login's Exchange RPC.
@@ -221,6 +223,8 @@ type AdminClient interface {
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
+	// NoteBackup records that a backup has just been saved and read back, for the alert on its age.
+	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
 }
 
 // NewAdminClient constructs a client for the tess.v1.Admin service. By default, it uses the Connect
@@ -288,6 +292,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("RotateKey")),
 			connect.WithClientOptions(opts...),
 		),
+		noteBackup: connect.NewClient[NoteBackupRequest, NoteBackupResponse](
+			httpClient,
+			baseURL+AdminNoteBackupProcedure,
+			connect.WithSchema(adminMethods.ByName("NoteBackup")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -302,6 +312,7 @@ type adminClient struct {
 	revoke       *connect.Client[RevokeRequest, RevokeResponse]
 	setNodeState *connect.Client[SetNodeStateRequest, SetNodeStateResponse]
 	rotateKey    *connect.Client[RotateKeyRequest, RotateKeyResponse]
+	noteBackup   *connect.Client[NoteBackupRequest, NoteBackupResponse]
 }
 
 // GetDirectory calls tess.v1.Admin.GetDirectory.
@@ -385,6 +396,15 @@ func (c *adminClient) RotateKey(ctx context.Context, req *RotateKeyRequest) (*Ro
 	return nil, err
 }
 
+// NoteBackup calls tess.v1.Admin.NoteBackup.
+func (c *adminClient) NoteBackup(ctx context.Context, req *NoteBackupRequest) (*NoteBackupResponse, error) {
+	response, err := c.noteBackup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AdminHandler is an implementation of the tess.v1.Admin service.
 type AdminHandler interface {
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
@@ -398,6 +418,8 @@ type AdminHandler interface {
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
+	// NoteBackup records that a backup has just been saved and read back, for the alert on its age.
+	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
 }
 
 // NewAdminHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -461,6 +483,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("RotateKey")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminNoteBackupHandler := connect.NewUnaryHandlerSimple(
+		AdminNoteBackupProcedure,
+		svc.NoteBackup,
+		connect.WithSchema(adminMethods.ByName("NoteBackup")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case AdminGetDirectoryProcedure:
@@ -481,6 +509,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminSetNodeStateHandler.ServeHTTP(w, r)
 		case AdminRotateKeyProcedure:
 			adminRotateKeyHandler.ServeHTTP(w, r)
+		case AdminNoteBackupProcedure:
+			adminNoteBackupHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -524,6 +554,10 @@ func (UnimplementedAdminHandler) SetNodeState(context.Context, *SetNodeStateRequ
 
 func (UnimplementedAdminHandler) RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.RotateKey is not implemented"))
+}
+
+func (UnimplementedAdminHandler) NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.NoteBackup is not implemented"))
 }
 
 // LoginClient is a client for the tess.v1.Login service.

@@ -72,7 +72,79 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{38, 0}
+}
+
+type NoteBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupRequest) Reset() {
+	*x = NoteBackupRequest{}
+	mi := &file_api_grid_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupRequest) ProtoMessage() {}
+
+func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
+func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{0}
+}
+
+type NoteBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupResponse) Reset() {
+	*x = NoteBackupResponse{}
+	mi := &file_api_grid_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupResponse) ProtoMessage() {}
+
+func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
+func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{1}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -93,7 +165,7 @@ type Directory struct {
 
 func (x *Directory) Reset() {
 	*x = Directory{}
-	mi := &file_api_grid_proto_msgTypes[0]
+	mi := &file_api_grid_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +177,7 @@ func (x *Directory) String() string {
 func (*Directory) ProtoMessage() {}
 
 func (x *Directory) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[0]
+	mi := &file_api_grid_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +190,7 @@ func (x *Directory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Directory.ProtoReflect.Descriptor instead.
 func (*Directory) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{0}
+	return file_api_grid_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Directory) GetEpoch() uint64 {
@@ -199,7 +271,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_api_grid_proto_msgTypes[1]
+	mi := &file_api_grid_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +283,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[1]
+	mi := &file_api_grid_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +296,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{1}
+	return file_api_grid_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Node) GetName() string {
@@ -294,7 +366,7 @@ type Layout struct {
 
 func (x *Layout) Reset() {
 	*x = Layout{}
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +378,7 @@ func (x *Layout) String() string {
 func (*Layout) ProtoMessage() {}
 
 func (x *Layout) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[2]
+	mi := &file_api_grid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +391,7 @@ func (x *Layout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Layout.ProtoReflect.Descriptor instead.
 func (*Layout) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{2}
+	return file_api_grid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Layout) GetRegions() []*Region {
@@ -395,7 +467,7 @@ type Region struct {
 
 func (x *Region) Reset() {
 	*x = Region{}
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +479,7 @@ func (x *Region) String() string {
 func (*Region) ProtoMessage() {}
 
 func (x *Region) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[3]
+	mi := &file_api_grid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +492,7 @@ func (x *Region) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Region.ProtoReflect.Descriptor instead.
 func (*Region) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{3}
+	return file_api_grid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Region) GetName() string {
@@ -449,7 +521,7 @@ type SharedLink struct {
 
 func (x *SharedLink) Reset() {
 	*x = SharedLink{}
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +533,7 @@ func (x *SharedLink) String() string {
 func (*SharedLink) ProtoMessage() {}
 
 func (x *SharedLink) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[4]
+	mi := &file_api_grid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +546,7 @@ func (x *SharedLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedLink.ProtoReflect.Descriptor instead.
 func (*SharedLink) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{4}
+	return file_api_grid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SharedLink) GetName() string {
@@ -511,7 +583,7 @@ type Budget struct {
 
 func (x *Budget) Reset() {
 	*x = Budget{}
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +595,7 @@ func (x *Budget) String() string {
 func (*Budget) ProtoMessage() {}
 
 func (x *Budget) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[5]
+	mi := &file_api_grid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +608,7 @@ func (x *Budget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Budget.ProtoReflect.Descriptor instead.
 func (*Budget) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{5}
+	return file_api_grid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Budget) GetName() string {
@@ -578,7 +650,7 @@ type Site struct {
 
 func (x *Site) Reset() {
 	*x = Site{}
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -590,7 +662,7 @@ func (x *Site) String() string {
 func (*Site) ProtoMessage() {}
 
 func (x *Site) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[6]
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -603,7 +675,7 @@ func (x *Site) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Site.ProtoReflect.Descriptor instead.
 func (*Site) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{6}
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Site) GetName() string {
@@ -637,7 +709,7 @@ type OriginLimit struct {
 
 func (x *OriginLimit) Reset() {
 	*x = OriginLimit{}
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +721,7 @@ func (x *OriginLimit) String() string {
 func (*OriginLimit) ProtoMessage() {}
 
 func (x *OriginLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[7]
+	mi := &file_api_grid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +734,7 @@ func (x *OriginLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OriginLimit.ProtoReflect.Descriptor instead.
 func (*OriginLimit) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{7}
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OriginLimit) GetName() string {
@@ -690,7 +762,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +774,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +787,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Group) GetName() string {
@@ -759,7 +831,7 @@ type Settings struct {
 
 func (x *Settings) Reset() {
 	*x = Settings{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +843,7 @@ func (x *Settings) String() string {
 func (*Settings) ProtoMessage() {}
 
 func (x *Settings) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +856,7 @@ func (x *Settings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settings.ProtoReflect.Descriptor instead.
 func (*Settings) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Settings) GetLeaseS() float64 {
@@ -887,7 +959,7 @@ type Provider struct {
 
 func (x *Provider) Reset() {
 	*x = Provider{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +971,7 @@ func (x *Provider) String() string {
 func (*Provider) ProtoMessage() {}
 
 func (x *Provider) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +984,7 @@ func (x *Provider) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Provider.ProtoReflect.Descriptor instead.
 func (*Provider) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Provider) GetIssuer() string {
@@ -972,7 +1044,7 @@ type GetProviderRequest struct {
 
 func (x *GetProviderRequest) Reset() {
 	*x = GetProviderRequest{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1056,7 @@ func (x *GetProviderRequest) String() string {
 func (*GetProviderRequest) ProtoMessage() {}
 
 func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1069,7 @@ func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
 func (*GetProviderRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 type ExchangeRequest struct {
@@ -1011,7 +1083,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1095,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1108,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExchangeRequest) GetIdToken() string {
@@ -1072,7 +1144,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1156,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1169,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -1133,7 +1205,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1217,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1230,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Key) GetAudience() string {
@@ -1198,7 +1270,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1282,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1295,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -1296,7 +1368,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1380,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1393,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetRole() Role {
@@ -1380,7 +1452,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1464,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1477,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1460,6 +1532,7 @@ type NodeStatus struct {
 	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"`                                                                      // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
 	SavesIncarnation     string                 `protobuf:"bytes,51,opt,name=saves_incarnation,json=savesIncarnation,proto3" json:"saves_incarnation,omitempty"`                                                              // of a cache or store: new at each start
 	SavesRestOn          map[string]string      `protobuf:"bytes,52,rep,name=saves_rest_on,json=savesRestOn,proto3" json:"saves_rest_on,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the peers that may have the second copies of its saves and parts, with the saves_incarnation that it knows of each
+	Recalling            uint32                 `protobuf:"varint,60,opt,name=recalling,proto3" json:"recalling,omitempty"`                                                                                                   // of an origin: files that its archive's tape API has undertaken to bring
 	Delivers             bool                   `protobuf:"varint,270,opt,name=delivers,proto3" json:"delivers,omitempty"`                                                                                                    // a store that can copy objects to destinations, and read them from there
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1467,7 +1540,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1552,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1565,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1593,6 +1666,13 @@ func (x *NodeStatus) GetSavesRestOn() map[string]string {
 	return nil
 }
 
+func (x *NodeStatus) GetRecalling() uint32 {
+	if x != nil {
+		return x.Recalling
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetDelivers() bool {
 	if x != nil {
 		return x.Delivers
@@ -1611,7 +1691,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1623,7 +1703,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1636,7 +1716,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1669,7 +1749,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1761,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1774,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1715,7 +1795,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1807,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1820,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1776,7 +1856,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1868,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1881,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1840,7 +1920,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1932,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1945,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 type ApplyRequest struct {
@@ -1878,7 +1958,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +1970,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +1983,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1929,7 +2009,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2021,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2034,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1980,7 +2060,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2072,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2085,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -2074,7 +2154,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2086,7 +2166,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2099,7 +2179,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -2124,7 +2204,7 @@ type ListTokensRequest struct {
 
 func (x *ListTokensRequest) Reset() {
 	*x = ListTokensRequest{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2216,7 @@ func (x *ListTokensRequest) String() string {
 func (*ListTokensRequest) ProtoMessage() {}
 
 func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2229,7 @@ func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
 func (*ListTokensRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 type ListTokensResponse struct {
@@ -2162,7 +2242,7 @@ type ListTokensResponse struct {
 
 func (x *ListTokensResponse) Reset() {
 	*x = ListTokensResponse{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2174,7 +2254,7 @@ func (x *ListTokensResponse) String() string {
 func (*ListTokensResponse) ProtoMessage() {}
 
 func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2187,7 +2267,7 @@ func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
 func (*ListTokensResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListTokensResponse) GetTokens() []*IssuedToken {
@@ -2218,7 +2298,7 @@ type IssuedToken struct {
 
 func (x *IssuedToken) Reset() {
 	*x = IssuedToken{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2310,7 @@ func (x *IssuedToken) String() string {
 func (*IssuedToken) ProtoMessage() {}
 
 func (x *IssuedToken) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2323,7 @@ func (x *IssuedToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
 func (*IssuedToken) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IssuedToken) GetClaims() *Claims {
@@ -2296,7 +2376,7 @@ type Person struct {
 
 func (x *Person) Reset() {
 	*x = Person{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2388,7 @@ func (x *Person) String() string {
 func (*Person) ProtoMessage() {}
 
 func (x *Person) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2401,7 @@ func (x *Person) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Person.ProtoReflect.Descriptor instead.
 func (*Person) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Person) GetName() string {
@@ -2376,7 +2456,7 @@ type DrainSiteRequest struct {
 
 func (x *DrainSiteRequest) Reset() {
 	*x = DrainSiteRequest{}
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2468,7 @@ func (x *DrainSiteRequest) String() string {
 func (*DrainSiteRequest) ProtoMessage() {}
 
 func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[32]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,7 +2481,7 @@ func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
 func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{32}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DrainSiteRequest) GetName() string {
@@ -2426,7 +2506,7 @@ type DrainSiteResponse struct {
 
 func (x *DrainSiteResponse) Reset() {
 	*x = DrainSiteResponse{}
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2518,7 @@ func (x *DrainSiteResponse) String() string {
 func (*DrainSiteResponse) ProtoMessage() {}
 
 func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[33]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2531,7 @@ func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
 func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{33}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 type RevokeRequest struct {
@@ -2468,7 +2548,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2560,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[34]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2573,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{34}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -2560,7 +2640,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2572,7 +2652,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[35]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2585,7 +2665,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{35}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 type SetNodeStateRequest struct {
@@ -2598,7 +2678,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2690,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[36]
+	mi := &file_api_grid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2703,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{36}
+	return file_api_grid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -2648,7 +2728,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2660,7 +2740,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[37]
+	mi := &file_api_grid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2673,7 +2753,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{37}
+	return file_api_grid_proto_rawDescGZIP(), []int{39}
 }
 
 type RotateKeyRequest struct {
@@ -2686,7 +2766,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2778,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[38]
+	mi := &file_api_grid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +2791,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{38}
+	return file_api_grid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2737,7 +2817,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +2829,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[39]
+	mi := &file_api_grid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +2842,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{39}
+	return file_api_grid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2776,7 +2856,9 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x9a\x02\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x12api/delivery.proto\"\x13\n" +
+	"\x11NoteBackupRequest\"\x14\n" +
+	"\x12NoteBackupResponse\"\x9a\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -2898,7 +2980,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xdc\x04\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xfa\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2919,7 +3001,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12%\n" +
 	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\x12+\n" +
 	"\x11saves_incarnation\x183 \x01(\tR\x10savesIncarnation\x12H\n" +
-	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x12\x1b\n" +
+	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x12\x1c\n" +
+	"\trecalling\x18< \x01(\rR\trecalling\x12\x1b\n" +
 	"\bdelivers\x18\x8e\x02 \x01(\bR\bdelivers\x1a>\n" +
 	"\x10SavesRestOnEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -3005,7 +3088,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04Grid\x12,\n" +
 	"\x04Join\x12\x14.tess.v1.JoinRequest\x1a\x0e.tess.v1.Grant\x126\n" +
 	"\x05Watch\x12\x15.tess.v1.WatchRequest\x1a\x16.tess.v1.WatchResponse\x126\n" +
-	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\xc9\x04\n" +
+	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\x90\x05\n" +
 	"\x05Admin\x12@\n" +
 	"\fGetDirectory\x12\x1c.tess.v1.GetDirectoryRequest\x1a\x12.tess.v1.Directory\x126\n" +
 	"\x05Apply\x12\x15.tess.v1.ApplyRequest\x1a\x16.tess.v1.ApplyResponse\x12E\n" +
@@ -3017,7 +3100,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\tDrainSite\x12\x19.tess.v1.DrainSiteRequest\x1a\x1a.tess.v1.DrainSiteResponse\x129\n" +
 	"\x06Revoke\x12\x16.tess.v1.RevokeRequest\x1a\x17.tess.v1.RevokeResponse\x12K\n" +
 	"\fSetNodeState\x12\x1c.tess.v1.SetNodeStateRequest\x1a\x1d.tess.v1.SetNodeStateResponse\x12B\n" +
-	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse2\x89\x01\n" +
+	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse\x12E\n" +
+	"\n" +
+	"NoteBackup\x12\x1a.tess.v1.NoteBackupRequest\x1a\x1b.tess.v1.NoteBackupResponse2\x89\x01\n" +
 	"\x05Login\x12=\n" +
 	"\vGetProvider\x12\x1b.tess.v1.GetProviderRequest\x1a\x11.tess.v1.Provider\x12A\n" +
 	"\bExchange\x12\x18.tess.v1.ExchangeRequest\x1a\x1b.tess.v1.IssueTokenResponseB\x16Z\x14example.org/tess/apib\x06proto3"
@@ -3035,113 +3120,117 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
-	(*Directory)(nil),              // 1: tess.v1.Directory
-	(*Node)(nil),                   // 2: tess.v1.Node
-	(*Layout)(nil),                 // 3: tess.v1.Layout
-	(*Region)(nil),                 // 4: tess.v1.Region
-	(*SharedLink)(nil),             // 5: tess.v1.SharedLink
-	(*Budget)(nil),                 // 6: tess.v1.Budget
-	(*Site)(nil),                   // 7: tess.v1.Site
-	(*OriginLimit)(nil),            // 8: tess.v1.OriginLimit
-	(*Group)(nil),                  // 9: tess.v1.Group
-	(*Settings)(nil),               // 10: tess.v1.Settings
-	(*Provider)(nil),               // 11: tess.v1.Provider
-	(*GetProviderRequest)(nil),     // 12: tess.v1.GetProviderRequest
-	(*ExchangeRequest)(nil),        // 13: tess.v1.ExchangeRequest
-	(*Invitation)(nil),             // 14: tess.v1.Invitation
-	(*Key)(nil),                    // 15: tess.v1.Key
-	(*JoinRequest)(nil),            // 16: tess.v1.JoinRequest
-	(*Grant)(nil),                  // 17: tess.v1.Grant
-	(*Identity)(nil),               // 18: tess.v1.Identity
-	(*NodeStatus)(nil),             // 19: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 20: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 21: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 22: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 23: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 24: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 25: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 26: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 27: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 28: tess.v1.IssueTokenResponse
-	(*ListTokensRequest)(nil),      // 29: tess.v1.ListTokensRequest
-	(*ListTokensResponse)(nil),     // 30: tess.v1.ListTokensResponse
-	(*IssuedToken)(nil),            // 31: tess.v1.IssuedToken
-	(*Person)(nil),                 // 32: tess.v1.Person
-	(*DrainSiteRequest)(nil),       // 33: tess.v1.DrainSiteRequest
-	(*DrainSiteResponse)(nil),      // 34: tess.v1.DrainSiteResponse
-	(*RevokeRequest)(nil),          // 35: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 36: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 37: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 38: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 39: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 40: tess.v1.RotateKeyResponse
-	nil,                            // 41: tess.v1.NodeStatus.SavesRestOnEntry
-	(Role)(0),                      // 42: tess.v1.Role
-	(*Destination)(nil),            // 43: tess.v1.Destination
-	(*Claims)(nil),                 // 44: tess.v1.Claims
+	(*NoteBackupRequest)(nil),      // 1: tess.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),     // 2: tess.v1.NoteBackupResponse
+	(*Directory)(nil),              // 3: tess.v1.Directory
+	(*Node)(nil),                   // 4: tess.v1.Node
+	(*Layout)(nil),                 // 5: tess.v1.Layout
+	(*Region)(nil),                 // 6: tess.v1.Region
+	(*SharedLink)(nil),             // 7: tess.v1.SharedLink
+	(*Budget)(nil),                 // 8: tess.v1.Budget
+	(*Site)(nil),                   // 9: tess.v1.Site
+	(*OriginLimit)(nil),            // 10: tess.v1.OriginLimit
+	(*Group)(nil),                  // 11: tess.v1.Group
+	(*Settings)(nil),               // 12: tess.v1.Settings
+	(*Provider)(nil),               // 13: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 14: tess.v1.GetProviderRequest
+	(*ExchangeRequest)(nil),        // 15: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 16: tess.v1.Invitation
+	(*Key)(nil),                    // 17: tess.v1.Key
+	(*JoinRequest)(nil),            // 18: tess.v1.JoinRequest
+	(*Grant)(nil),                  // 19: tess.v1.Grant
+	(*Identity)(nil),               // 20: tess.v1.Identity
+	(*NodeStatus)(nil),             // 21: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 22: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 23: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 24: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 25: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 26: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 27: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 28: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 29: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 30: tess.v1.IssueTokenResponse
+	(*ListTokensRequest)(nil),      // 31: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 32: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 33: tess.v1.IssuedToken
+	(*Person)(nil),                 // 34: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 35: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 36: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 37: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 38: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 39: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 40: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 41: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 42: tess.v1.RotateKeyResponse
+	nil,                            // 43: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 44: tess.v1.Role
+	(*Destination)(nil),            // 45: tess.v1.Destination
+	(*Claims)(nil),                 // 46: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
-	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
-	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	42, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
-	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
-	7,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
-	8,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
-	9,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
-	10, // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	11, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	5,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
-	6,  // 10: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
-	43, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
-	42, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	1,  // 13: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	42, // 14: tess.v1.Grant.role:type_name -> tess.v1.Role
-	15, // 15: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 16: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	17, // 17: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	41, // 18: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
-	19, // 19: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 20: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 21: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 22: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	42, // 23: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	31, // 24: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	32, // 25: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	44, // 26: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	4,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
+	5,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
+	44, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	6,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
+	9,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
+	10, // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
+	11, // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
+	12, // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
+	13, // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	7,  // 9: tess.v1.Layout.shared_links:type_name -> tess.v1.SharedLink
+	8,  // 10: tess.v1.Layout.budgets:type_name -> tess.v1.Budget
+	45, // 11: tess.v1.Layout.destinations:type_name -> tess.v1.Destination
+	44, // 12: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	3,  // 13: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	44, // 14: tess.v1.Grant.role:type_name -> tess.v1.Role
+	17, // 15: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	3,  // 16: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	19, // 17: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	43, // 18: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	21, // 19: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	3,  // 20: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	3,  // 21: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	5,  // 22: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	44, // 23: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	33, // 24: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	34, // 25: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	46, // 26: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
 	0,  // 27: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	16, // 28: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	20, // 29: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	22, // 30: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	24, // 31: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	25, // 32: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	27, // 33: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	29, // 34: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	32, // 35: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	33, // 36: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	35, // 37: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	37, // 38: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	39, // 39: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	12, // 40: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	13, // 41: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	17, // 42: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	21, // 43: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	23, // 44: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 45: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	26, // 46: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	28, // 47: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	30, // 48: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	32, // 49: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	34, // 50: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	36, // 51: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	38, // 52: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	40, // 53: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	11, // 54: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	28, // 55: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	42, // [42:56] is the sub-list for method output_type
-	28, // [28:42] is the sub-list for method input_type
+	18, // 28: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	22, // 29: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	24, // 30: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	26, // 31: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	27, // 32: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	29, // 33: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	31, // 34: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	34, // 35: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	35, // 36: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	37, // 37: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	39, // 38: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	41, // 39: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	1,  // 40: tess.v1.Admin.NoteBackup:input_type -> tess.v1.NoteBackupRequest
+	14, // 41: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	15, // 42: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	19, // 43: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	23, // 44: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	25, // 45: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	3,  // 46: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	28, // 47: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	30, // 48: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	32, // 49: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	34, // 50: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	36, // 51: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	38, // 52: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	40, // 53: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	42, // 54: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	2,  // 55: tess.v1.Admin.NoteBackup:output_type -> tess.v1.NoteBackupResponse
+	13, // 56: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	30, // 57: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	43, // [43:58] is the sub-list for method output_type
+	28, // [28:43] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
 	28, // [28:28] is the sub-list for extension extendee
 	0,  // [0:28] is the sub-list for field type_name
@@ -3154,8 +3243,8 @@ func file_api_grid_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_delivery_proto_init()
-	file_api_grid_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_grid_proto_msgTypes[34].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_grid_proto_msgTypes[36].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -3166,7 +3255,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -3463,6 +3463,7 @@ type UsageRow struct {
 	Attempts      uint64                 `protobuf:"varint,5,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Committed     uint64                 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
 	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // by user only: what counts against the quota now
+	CpuS          float64                `protobuf:"fixed64,8,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`                     // that the programs used, in useful and lost time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3542,6 +3543,13 @@ func (x *UsageRow) GetCommitted() uint64 {
 func (x *UsageRow) GetStoredBytes() int64 {
 	if x != nil {
 		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *UsageRow) GetCpuS() float64 {
+	if x != nil {
+		return x.CpuS
 	}
 	return 0
 }
@@ -5646,7 +5654,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\"6\n" +
 	"\rUsageResponse\x12%\n" +
-	"\x04rows\x18\x01 \x03(\v2\x11.tess.v1.UsageRowR\x04rows\"\xc4\x01\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.tess.v1.UsageRowR\x04rows\"\xd9\x01\n" +
 	"\bUsageRow\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\buseful_s\x18\x02 \x01(\x01R\ausefulS\x12\x15\n" +
@@ -5654,7 +5662,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06idle_s\x18\x04 \x01(\x01R\x05idleS\x12\x1a\n" +
 	"\battempts\x18\x05 \x01(\x04R\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12!\n" +
-	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\"e\n" +
+	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\x12\x13\n" +
+	"\x05cpu_s\x18\b \x01(\x01R\x04cpuS\"e\n" +
 	"\rVisitsRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +

@@ -5026,6 +5026,7 @@ type Account struct {
 	LentS         float64                `protobuf:"fixed64,6,opt,name=lent_s,json=lentS,proto3" json:"lent_s,omitempty"`
 	Attempts      uint64                 `protobuf:"varint,7,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	Committed     uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
+	CpuS          float64                `protobuf:"fixed64,9,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"` // counted from format 4 on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5112,6 +5113,13 @@ func (x *Account) GetAttempts() uint64 {
 func (x *Account) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
+	}
+	return 0
+}
+
+func (x *Account) GetCpuS() float64 {
+	if x != nil {
+		return x.CpuS
 	}
 	return 0
 }
@@ -5580,7 +5588,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xd5\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xea\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12\x10\n" +
@@ -5589,7 +5597,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06lost_s\x18\x05 \x01(\x01R\x05lostS\x12\x15\n" +
 	"\x06lent_s\x18\x06 \x01(\x01R\x05lentS\x12\x1a\n" +
 	"\battempts\x18\a \x01(\x04R\battempts\x12\x1c\n" +
-	"\tcommitted\x18\b \x01(\x04R\tcommittedB)Z'example.org/tess/internal/control/queueb\x06proto3"
+	"\tcommitted\x18\b \x01(\x04R\tcommitted\x12\x13\n" +
+	"\x05cpu_s\x18\t \x01(\x01R\x04cpuSB)Z'example.org/tess/internal/control/queueb\x06proto3"
 
 var (
 	file_internal_control_queue_queue_proto_rawDescOnce sync.Once

@@ -40,6 +40,7 @@ type State struct {
 	RotatedKey    uint32                 `protobuf:"varint,12,opt,name=rotated_key,json=rotatedKey,proto3" json:"rotated_key,omitempty"`
 	Reprieve      *Reprieve              `protobuf:"bytes,13,opt,name=reprieve,proto3" json:"reprieve,omitempty"`
 	Rollout       *api.Rollout           `protobuf:"bytes,14,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	BackedUpMs    int64                  `protobuf:"varint,15,opt,name=backed_up_ms,json=backedUpMs,proto3" json:"backed_up_ms,omitempty"` // when an admin last saved a backup
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,6 +164,13 @@ func (x *State) GetRollout() *api.Rollout {
 		return x.Rollout
 	}
 	return nil
+}
+
+func (x *State) GetBackedUpMs() int64 {
+	if x != nil {
+		return x.BackedUpMs
+	}
+	return 0
 }
 
 // A Reprieve names the few tokens that outlive their key, when a restored backup's keys turn out to have been retired.
@@ -384,7 +392,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\x96\x06\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\x1a\x11api/release.proto\"\xb8\x06\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -402,7 +410,9 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\vrotated_key\x18\f \x01(\rR\n" +
 	"rotatedKey\x126\n" +
 	"\breprieve\x18\r \x01(\v2\x1a.tess.registry.v1.ReprieveR\breprieve\x12*\n" +
-	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x1a:\n" +
+	"\arollout\x18\x0e \x01(\v2\x10.tess.v1.RolloutR\arollout\x12 \n" +
+	"\fbacked_up_ms\x18\x0f \x01(\x03R\n" +
+	"backedUpMs\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
