@@ -185,7 +185,9 @@ def _hint(names: list[str] | None) -> str | None:
     """Return the value of --columns, or None if that cannot say them: the grid then learns them."""
     if names is None:
         return "*"
-    if all(isinstance(name, str) and name.isprintable() and "," not in name and name[:1] != "/" for name in names):
+    if names and all(
+        isinstance(name, str) and name.isprintable() and "," not in name and name[:1] != "/" for name in names
+    ):
         return text if len((text := ",".join(names)).encode()) < MOST_COLUMN_BYTES else None
     return None
 
@@ -213,6 +215,7 @@ def map(
         dataset: One of ROOT files, or several. Or else give `input_task`.
         tree: The TTree or RNTuple in each file.
         columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
+            A function that reads `chunk.url` itself may ask for none, with [].
         reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative. By default numbers,
             histograms and arrays of a fixed shape are added, mappings are added by key, and lists are joined.
         software: An environment from `tess software add`, with uproot and this version of Python.
@@ -232,7 +235,7 @@ def map(
     if dataset is None and "input_task" not in options:
         raise UsageError("tess.map needs a dataset or an input_task")
     names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
-    if names == []:
+    if names == [] and not chunk.is_wanted(fn):
         raise UsageError("columns is empty: name one, or leave it out for all")
     starts_small = check and chunk_size is None and "entries_per_step" not in options
     if chunk_size is None:
