@@ -21,7 +21,26 @@ type Cut struct {
 }
 
 // fruitless reports whether a is a handout that took over from no attempt, and left nothing to any.
-func fruitless(a history.Attempt) bool { return a.Handout && a.Outlived }
+func fruitless(a history.Attempt) bool {
+	return a.Handout && a.Outlived && a.Outcome != "" && !finished(a)
+}
+
+// owedSaves does not take the grid's word that an interrupted handout left nothing, if it ran alone and the next attempt began after it.
+func owedSaves(attempts []history.Attempt) []history.Attempt {
+	attempts = slices.Clone(attempts)
+	for i, a := range attempts[:max(len(attempts)-1, 0)] {
+		if a.Handout && (a.Outcome == "reclaimed" || a.Outcome == "lost") && a.EndedS <= attempts[i+1].BoundS &&
+			!slices.ContainsFunc(attempts[:i], func(earlier history.Attempt) bool { return apart(earlier, a) }) {
+			attempts[i].Outlived = false
+		}
+	}
+	return attempts
+}
+
+// apart reports whether a is a handout that could not go on from an earlier attempt: they overlap, or a leader bound that one elsewhere.
+func apart(earlier, a history.Attempt) bool {
+	return a.Handout && (earlier.EndedS > a.BoundS || !earlier.Handout && earlier.Region != a.Region)
+}
 
 // checkHandouts demands that the leader let a handout go on only as its job's one live attempt.
 func (n *Night) checkHandouts(j *job) {

@@ -60,7 +60,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			r.Races++
 		}
 	}
-	attempts = line(attempts)
+	attempts = line(owedSaves(attempts))
 	for i, a := range attempts {
 		e := j.execution(a.ID)
 		if e == nil && a.Outcome == history.PieceDone { // it found all its steps saved
@@ -80,7 +80,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 		if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && !finished(a) {
 			continue
 		}
-		if a.Handout && (!attempts[beforeAt].Handout || attempts[beforeAt].EndedS > a.BoundS) { // they ran side by side, as in a race
+		if apart(attempts[beforeAt], a) {
 			before = nil
 		}
 		if before != nil && j.Saves() && (a.Piece == 0 || a.Piece < len(j.steps)) {

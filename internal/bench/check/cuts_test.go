@@ -1,0 +1,69 @@
+package check
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+func TestOnlyAHandoutThatCameToNothingMayFollowACommit(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*history.Attempt)
+		want  string
+	}{
+		"refused":      {func(*history.Attempt) {}, ""},
+		"taken on":     {func(a *history.Attempt) { a.Outlived = false }, "P2: a stale attempt committed"},
+		"left running": {func(a *history.Attempt) { a.Outcome, a.EndedS = "", 0 }, "P2: a stale attempt committed"},
+		"left a part":  {func(a *history.Attempt) { a.Outcome = history.PieceDone }, "P2: a stale attempt committed"},
+		"committed":    {func(a *history.Attempt) { a.Outcome = history.Succeeded }, "P2: not exactly one attempt committed"},
+	} {
+		st := newStory()
+		handout := history.Attempt{ID: "1.1.99", Handout: true, Outlived: true, Pilot: "p", Region: "r", BoundS: 8, EndedS: 9, Outcome: "stopped"}
+		c.spoil(&handout)
+		st.b.Attempts = append(st.b.Attempts, handout)
+		if got := strings.Join(st.judge().Violations, "\n"); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+			t.Errorf("%s: want %q, got %q", name, c.want, got)
+		}
+	}
+}
+
+func TestAHandoutThatCommitsEndsTheOtherAttempts(t *testing.T) {
+	for endedS, want := range map[float64]string{7: "", 7.5: "outlasted the handout"} {
+		st := newStory()
+		st.a.Attempts[0].EndedS, st.a.Attempts[1].Handout = endedS, true
+		if got := strings.Join(st.judge().Violations, "\n"); !strings.Contains(got, want) || want == "" && got != "" {
+			t.Errorf("want %q, got %q", want, got)
+		}
+	}
+}
+
+// The first attempt does four intervals' work, and the second starts with none of it.
+func TestLostWorkIsExcusedOnlyOnTheOtherSideOfACut(t *testing.T) {
+	for name, c := range map[string]struct {
+		first, second history.Attempt
+		want          int
+	}{
+		"two handouts in turn":                {history.Attempt{Handout: true}, history.Attempt{Handout: true, BoundS: 5}, 1},
+		"the first is said to leave nothing":  {history.Attempt{Handout: true, Outlived: true}, history.Attempt{Handout: true, BoundS: 5}, 1},
+		"the leader disowns a handout's save": {history.Attempt{Handout: true, Outlived: true}, history.Attempt{BoundS: 5}, 1},
+		"a handout ignores its region's save": {history.Attempt{}, history.Attempt{Handout: true, BoundS: 5}, 1},
+		"the save is in another region":       {history.Attempt{Region: "far"}, history.Attempt{Handout: true, BoundS: 5}, 0},
+		"two handouts side by side":           {history.Attempt{Handout: true, Outlived: true}, history.Attempt{Handout: true, BoundS: 3}, 0},
+		"a handout beside the leader's":       {history.Attempt{}, history.Attempt{Handout: true, BoundS: 3}, 0},
+	} {
+		c.first.ID, c.first.EndedS, c.first.Outcome = "1", 4, "reclaimed"
+		c.second.ID, c.second.EndedS, c.second.Outcome = "2", 20, history.Succeeded
+		j := &job{
+			Job:        &scenario.Job{Checkpoints: true},
+			records:    []*history.Job{{Attempts: []history.Attempt{c.first, c.second}}},
+			executions: []*history.Execution{{Attempt: "1", ToS: 4, ReachedS: 4}, {Attempt: "2", FromS: c.second.BoundS}},
+		}
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.CheckpointIntervalS = 1
+		if n.measureReclaims(r); r.Reclaims.OverOneSave != c.want {
+			t.Errorf("%s: %d interruptions cost over a save", name, r.Reclaims.OverOneSave)
+		}
+	}
+}
