@@ -37,6 +37,15 @@ After those changes, the fresh seeds 3001 to 5000 passed, with 2,499 demotions, 
 Then one rule at a time was removed. Each of these fails a scripted test, and none failed the first 24 seeds: withholding entries, counting one demoted vote, not vouching while behind,
 not vouching with a change pending, no vouching for a member that has moved, and electing a demoted member. That only members who have renounced may elect one rests on the argument alone: no test reaches its race.
 
+## Silent to the leader is not silent
+
+The first version demoted whoever the leader did not hear. An independent model tester cut the link between the leader's site and one other, and killed the leader's site 16 s later.
+The three that were left had talked all along, yet elected nobody in 45 s. Without demotion they elected at once. So one failing site could need an operator.
+
+A probe now says whom its sender hears, and each member tells the leader who probes it and hears it (`core/hearsay.go`). Such a voter is not demoted, or is taken back.
+That changes only when a demotion is proposed, so the argument is the same. A member that sends and hears nothing is still demoted. The price is that a restart at the leader's site waits for that link, as it did before.
+Seeds 7001 to 7400 of `TestSeeds` and `TestSeedsWithLostSites` pass, with 495 demotions.
+
 ## Result and cost
 
 On real processes under load, the tester's script now sees commits pause for 1.0 s at the restart, with no operator, in 3 runs of 3. Removing the lost members by hand had given 0.9 s.

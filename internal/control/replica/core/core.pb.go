@@ -494,15 +494,16 @@ type Envelope struct {
 	From      uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
 	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Clock     int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`                           // the sender's, in Unix nanoseconds
-	Behind    bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                         // the sender does not vote freely yet
-	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                      // the sender has much of its log still to apply
-	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"` // how long the sender's next write may take
-	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
-	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
-	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                     // as in Ballot
-	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                       // so that a link that loses large packets loses heartbeats too
-	Renounced uint64                 `protobuf:"varint,16,opt,name=renounced,proto3" json:"renounced,omitempty"`                  // the sender vouches for no demotion up to this index
+	Clock     int64                  `protobuf:"varint,5,opt,name=clock,proto3" json:"clock,omitempty"`                            // the sender's, in Unix nanoseconds
+	Behind    bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                          // the sender does not vote freely yet
+	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                       // the sender has much of its log still to apply
+	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"`  // how long the sender's next write may take
+	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                             // the sender leads, and has not heard a majority for an election timeout
+	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                         // the sender claims a new address before it takes part from there, which release 0.5 does not
+	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                      // as in Ballot
+	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                        // so that a link that loses large packets loses heartbeats too
+	Renounced uint64                 `protobuf:"varint,16,opt,name=renounced,proto3" json:"renounced,omitempty"`                   // the sender vouches for no demotion up to this index
+	InTouch   []uint64               `protobuf:"varint,17,rep,packed,name=in_touch,json=inTouch,proto3" json:"in_touch,omitempty"` // the voters that hear the sender and have lately probed it, as those do that hear no leader
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -634,6 +635,13 @@ func (x *Envelope) GetRenounced() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetInTouch() []uint64 {
+	if x != nil {
+		return x.InTouch
+	}
+	return nil
+}
+
 func (x *Envelope) GetBody() isEnvelope_Body {
 	if x != nil {
 		return x.Body
@@ -697,6 +705,7 @@ type Probe struct {
 	Join          uint64                 `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`            // if not 0, the leader is asked to admit the sender under this new id
 	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"` // the newest that the sender knows
 	Claim         bool                   `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`          // the sender asks that its id be listened to at its address from now on
+	Hears         []uint64               `protobuf:"varint,5,rep,packed,name=hears,proto3" json:"hears,omitempty"`   // the voters that the sender has lately heard
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +766,13 @@ func (x *Probe) GetClaim() bool {
 		return x.Claim
 	}
 	return false
+}
+
+func (x *Probe) GetHears() []uint64 {
+	if x != nil {
+		return x.Hears
+	}
+	return nil
 }
 
 type Report struct {
@@ -923,7 +939,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xc2\x03\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xdd\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -939,18 +955,20 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x06seated\x18\r \x01(\bR\x06seated\x12\x12\n" +
 	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x18\n" +
 	"\apadding\x18\x0f \x01(\fR\apadding\x12\x1c\n" +
-	"\trenounced\x18\x10 \x01(\x04R\trenounced\x12\x14\n" +
+	"\trenounced\x18\x10 \x01(\x04R\trenounced\x12\x19\n" +
+	"\bin_touch\x18\x11 \x03(\x04R\ainTouch\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"\x84\x01\n" +
+	"\x04body\"\x9a\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04join\x18\x02 \x01(\x04R\x04join\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
 	"membership\x12\x14\n" +
-	"\x05claim\x18\x04 \x01(\bR\x05claim\"\xa9\x03\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\x12\x14\n" +
+	"\x05hears\x18\x05 \x03(\x04R\x05hears\"\xa9\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x12\n" +

@@ -47,7 +47,7 @@ func (m *Membership) demoting(pick func(*Member) bool) *Membership {
 // abstains from its own removal might be one of the two that must have each entry.
 func (c *Core) takeBack() bool {
 	members := c.applied.Membership
-	m := members.find(func(m *Member) bool { return m.Demoted && c.active(m.Id) })
+	m := members.find(func(m *Member) bool { return m.Demoted && (c.active(m.Id) || hearsay{c}.within(ElectionTicks, m.Id)) })
 	if m == nil || !c.change(pb.ConfChangeUpdateNode, m, members.demoting(nobody)) {
 		return false
 	}
@@ -61,7 +61,9 @@ func (c *Core) demote() {
 	if members.demotes() {
 		return
 	}
-	silent := func(m *Member) bool { return m.Id != c.id() && c.longSilent(m.Id) }
+	silent := func(m *Member) bool {
+		return m.Id != c.id() && c.longSilent(m.Id) && !hearsay{c}.within(returnTicks, m.Id)
+	}
 	staying := 0
 	for _, m := range members.Members {
 		if m.Voter && !silent(m) {

@@ -41,6 +41,7 @@ type leadership struct {
 
 	joins    map[string]join // by name
 	removals []removal
+	heardOf  map[uint64]uint64 // by id, the last tick at which another member was in touch with it
 
 	// Until this tick it logs nothing, and tries to hand over to a member that is not shunned.
 	leavingUntil uint64
@@ -65,7 +66,7 @@ type read struct {
 func (c *Core) beginLeading() {
 	commit := c.ballot.Commit
 	c.leader = &leadership{
-		term: c.ballot.Term, first: c.applied.Position.Index, joins: map[string]join{},
+		term: c.ballot.Term, first: c.applied.Position.Index, joins: map[string]join{}, heardOf: map[uint64]uint64{},
 		tickCommit: commit, recentCommit: commit, oldCommit: commit,
 	}
 	c.cfg.Logger.Info("leading the matchmakers", "term", c.ballot.Term)

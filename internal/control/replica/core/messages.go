@@ -31,6 +31,7 @@ type peer struct {
 	contacted uint64 // tick of the last message of any kind
 	padAt     uint64 // tick from which the next heartbeat or reply to it is padded
 	active    uint64 // tick until which its last Raft message counts as recent
+	inTouch   uint64 // tick until which it is known to hear this member, and to be fit to vote
 }
 
 // Receive handles a peer's message.
@@ -50,6 +51,9 @@ func (c *Core) Receive(env *Envelope) {
 	stranger := p == nil || env.Group != 0 && c.known.byID(env.From) == nil && c.indispensable()
 	if stranger && env.GetReport() == nil && !c.recovery.pending && c.ticks != c.recovery.probed {
 		c.probe()
+	}
+	if !stranger {
+		hearsay{c}.note(p, env)
 	}
 	switch body := env.Body.(type) {
 	case *Envelope_Probe:
@@ -193,7 +197,7 @@ func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
 		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Lost: c.lost,
-		Renounced: c.recovery.renounced, Body: body,
+		Renounced: c.recovery.renounced, InTouch: hearsay{c}.inTouch(), Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

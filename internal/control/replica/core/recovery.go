@@ -121,7 +121,7 @@ func (c *Core) tickRecovery() {
 func (c *Core) probe() {
 	g := &c.recovery
 	g.probed = c.ticks
-	p := &Probe{Round: g.round, Membership: c.known}
+	p := &Probe{Round: g.round, Membership: c.known, Hears: hearsay{c}.hears()}
 	switch {
 	case c.outdated || !g.reached:
 	case c.leftBehind():

@@ -102,6 +102,50 @@ func TestADemotedMemberThatReturnsMakesUpForAnother(t *testing.T) {
 	}
 }
 
+// The leader's site loses its link to one site, and fails later. The other three can talk all along, or from well before the failure.
+func TestASiteThatFailsALinkAtATimeNeedsNoOperator(t *testing.T) {
+	for _, demotedFirst := range []bool{false, true} {
+		eachStory(t, 5, func(w *world) {
+			w.awaitWhole()
+			all := slices.Concat(w.members[w.leader().number:], w.members[:w.leader().number])
+			if demotedFirst {
+				w.loseSite()
+				w.regroup()
+			}
+			for _, m := range all[:2] {
+				for _, far := range all[3:] {
+					w.sever(m.number, far.number, time.Hour)
+					w.sever(far.number, m.number, time.Hour)
+				}
+			}
+			w.runFor(2 * time.Second)
+			if w.runUntil(20*time.Second, func() bool { return w.demotions() > 0 }) {
+				violate("members that could elect a leader with a third are demoted")
+			}
+			w.submitOne()
+			all[0].stop(false)
+			all[1].stop(false)
+			w.submitOne()
+		})
+	}
+}
+
+// Their probes arrive, but they could give no vote.
+func TestMembersThatHearNobodyAreDemoted(t *testing.T) {
+	eachStory(t, 5, func(w *world) {
+		stay, gone := w.loseSite()
+		w.regroup()
+		for _, m := range stay {
+			for _, deaf := range gone {
+				w.sever(m.number, deaf.number, time.Hour)
+			}
+		}
+		if w.runUntil(20*time.Second, func() bool { return w.demotions() != 2 }) {
+			violate("they were taken back")
+		}
+	})
+}
+
 // One that stays meets the demoted, and is a majority with them. It then forgets that, and recovers by the word of the other two.
 func TestOneThatStaysCommitsNothingWithTheDemotedAlone(t *testing.T) {
 	for stray := range 2 {
