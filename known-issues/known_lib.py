@@ -298,25 +298,6 @@ def point_origin(g, url):
     g.settle()
 
 
-def counter(desk, state_bytes, ticks):
-    """A --checkpoint program that reports each start and each tick of 0.2 s. Its state is a folder with state_bytes that change at every save."""
-    return f'''
-import os, signal, sys, time, urllib.request
-stop = []
-signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
-say = lambda words: urllib.request.urlopen("{desk.curl.split()[-1]}/say/" + words).read()
-i = int(open("state/i").read()) if os.path.exists("state/i") else 0
-say(f"start/{{os.environ['TESS_ATTEMPT']}}/{{i}}")
-while i < {ticks}:
-    if stop:
-        os.makedirs("state", exist_ok=True); open("state/bulk", "wb").write(os.urandom({state_bytes})); open("state/i", "w").write(str(i)); sys.exit(85)
-    time.sleep(0.2); i += 1; say(f"tick/{{i}}")'''
-
-
-def resumed_at(desk):
-    return [int(i) for attempt, i in desk.said("start") if attempt != "1"]
-
-
 def add_cache(g, name, region, size):
     host = g.nodes[0].address.split(":")[0]
     address, token, folder = f"{host}:{free_port(host)}", g.work / f"{name}.token", g.dir / "nodes" / name

@@ -52,6 +52,7 @@ type testStore struct {
 	frozen sync.RWMutex                 // held for writing while no byte may move
 	moved  atomic.Int64                 // bytes of requests to it, and of its answers
 	intake atomic.Pointer[rate.Limiter] // if set, the bytes a second that reach it
+	outlet atomic.Pointer[rate.Limiter] // and that its answers get
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
@@ -115,6 +116,9 @@ type freezingConn struct {
 }
 
 func (c freezingConn) Write(p []byte) (int, error) {
+	if limit := c.store.outlet.Load(); limit != nil {
+		carry(limit, len(p))
+	}
 	c.store.frozen.RLock()
 	defer c.store.frozen.RUnlock()
 	c.store.moved.Add(int64(len(p)))

@@ -48,3 +48,42 @@ func TestALateTransferGoesToAnotherStoreToo(t *testing.T) {
 		}
 	}
 }
+
+// The slow store is never silent, and would take two minutes.
+func TestAReadLeavesASlowStoreUnlessThatHasTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	const bytesPerS = 100_000
+	g := newGridOn(t, &api.Settings{LeaseS: 40}, anyAddress, Config{}, "s0", "s1")
+	slow := g.stores[0]
+	var all []*api.Stored
+	for task, seconds := range []int{120, 6} {
+		object := g.named(task+1, slow, 0)
+		stored, err := g.put(object, parceltest.Files{"f": parceltest.Noise(object, seconds*bytesPerS)}.Parcel(t))
+		check(t, err)
+		all = append(all, stored)
+	}
+	slow.outlet.Store(newLink(bytesPerS))
+	defer slow.outlet.Store(nil)
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	defer cancel()
+	_, err := g.client.Extract(ctx, g.reader(), all[0], t.TempDir())
+	check(t, err)
+	g.stores[1].stop()
+	_, err = g.client.Extract(ctx, g.reader(), all[1], t.TempDir())
+	check(t, err)
+}
+
+func TestAStoreIsGoneAroundThoughNoUploadToItIsLate(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 20}, anyAddress, Config{}, "s0", "s1", "s2")
+	slow, task := g.stores[0], 0
+	slow.intake.Store(newLink(100_000))
+	defer slow.intake.Store(nil)
+	waittest.Until(t, "the client to find it slow", func() bool {
+		task++
+		object := fmt.Sprintf("task/%d/0/1/", task)
+		_, err := g.put(object, parceltest.Files{"f": parceltest.Noise(object, 60_000)}.Parcel(t))
+		check(t, err)
+		return slices.Contains(g.client.FindsSlow(), slow.Name)
+	})
+}

@@ -164,7 +164,7 @@ func (m *member) digest(now time.Duration, r Rule) {
 		}
 	case !full:
 		return
-	case m.open.Over(r.Floor):
+	case m.open.Over(r.Floor), len(m.bad) > 0 && m.open.Plus(Pace{Calls: -min(m.open.Calls, 1)}).Over(r.Floor): // one of its calls may have begun in the last
 		m.good, m.bad, m.heard = Pace{}, append(m.bad[max(len(m.bad)+1-Looks, 0):], m.open), now
 	default:
 		m.good, m.bad = m.open.Pace, nil

@@ -164,3 +164,15 @@ func TestAMeterCountsCallsThatAreStillUnderWay(t *testing.T) {
 		t.Errorf("then got %v, want %v", got, want)
 	}
 }
+
+func TestTheEndOfALongCallDoesNotClearAMember(t *testing.T) {
+	var g outlier.Group
+	for i := range int64(outlier.Looks) {
+		g.Note("a", 0, outlier.Pace{Busy: look, Waited: look, Calls: i % 2})
+		g.Note("b", 0, outlier.Of(look/100, 0))
+		g.Look(time.Duration(i+1)*look, outlier.Rule{Window: window, Floor: look})
+	}
+	if g.Verdict("a") != outlier.Slow {
+		t.Error("calls of twice the floor were not slow")
+	}
+}
