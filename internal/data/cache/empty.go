@@ -24,7 +24,7 @@ func (c *Cache) serveEmpty(ctx context.Context, entry *api.File, reply *sealed.R
 	var reasons []string
 	refused := len(servers) > 0
 	for i, server := range servers {
-		err := c.awaitReady(u, server, f, lastHope(entry, servers, i))
+		err := c.awaitReady(u, server, entry, f, lastHope(entry, servers, i))
 		if err == nil {
 			reply.Begin(content.FileOf(entry), sealed.Key{}, 0)
 			return reply.Send(sealed.Records{})

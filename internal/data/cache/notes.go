@@ -73,7 +73,7 @@ func names(servers []*api.Node) (names []string) {
 }
 
 func (c *Cache) fetching() outlier.Pace {
-	return c.origins.paces.Total(names(c.node.Directory().Servers(api.Role_ROLE_ORIGIN, ""))...)
+	return c.origins.paces.Total(names(c.originNodes())...)
 }
 
 func (c *Cache) writeNote(h http.Header) {

@@ -18,17 +18,18 @@ import (
 	"example.org/tess/internal/platform/outlier"
 )
 
-// idleAfterSample is how many times a sample's length must pass after one that showed nothing, so that a full link loses little to them.
-const idleAfterSample = 32
+// Samples cross the link. Those that show nothing may take a 64th of what the cache has fetched, and of its time a 512th.
+const vainPerFetched, vainPerIdle = 64, 512
 
-// sampleSize is what takes a quarter of a second at some rate.
-func sampleSize(rate float64) int64 {
-	return int64(min(max(rate/4, content.BlockSize), node.MostZeros))
+// maySample lets one test run into debt.
+func (c *Cache) maySample() bool {
+	done := c.fetching()
+	return float64(c.standing.vain.Load()) <= float64(done.Bytes)/vainPerFetched+max(done.Rate(), content.BlockSize)*time.Since(c.standing.began).Seconds()/vainPerIdle
 }
 
-func (c *Cache) linkSampleSize() int64 {
-	_, _, rate := c.link.load()
-	return sampleSize(rate)
+// sampleSize is what takes an eighth of a second at some pace.
+func sampleSize(p outlier.Pace) int64 {
+	return int64(min(max(p.Rate()/8, content.BlockSize), node.MostZeros))
 }
 
 // sample times a server on bytes that cost it no work. One that does not answer has no pace.
@@ -45,7 +46,11 @@ func (c *Cache) sample(ctx context.Context, server *api.Node, size int64) outlie
 	if err != nil && limited.Err() == nil {
 		return outlier.Pace{}
 	}
-	return outlier.Of(time.Since(began), int64(len(got)))
+	p := outlier.Of(time.Since(began), int64(len(got)))
+	if err != nil {
+		p.Calls = 0
+	}
+	return p
 }
 
 func lags(sample, bar outlier.Pace) bool {
@@ -64,15 +69,16 @@ func (c *Cache) sampleSuppliers(ctx context.Context) error {
 			c.origins.paces: append(d.Servers(api.Role_ROLE_ORIGIN, ""), c.members.matching(func(p *peer) bool { return p.answered })...),
 		} {
 			for _, server := range servers {
-				name, began := server.GetName(), time.Now()
-				switch verdict := paces.Verdict(name); {
-				case began.Before(next[name]):
-				case verdict == outlier.Slow:
+				name := server.GetName()
+				verdict := paces.Verdict(name)
+				if verdict == outlier.Sound || time.Now().Before(next[name]) {
+					continue
+				} else if verdict == outlier.Slow {
 					c.resample(ctx, paces, server)
-					next[name] = time.Now().Add(liveness.Patience(d.Lease()))
-				case verdict == outlier.Doubted && !c.outdone(ctx, paces, server, servers):
-					next[name] = time.Now().Add(max(idleAfterSample*time.Since(began), c.patience()))
+				} else if c.maySample() {
+					c.settleDoubt(ctx, paces, server, servers)
 				}
+				next[name] = time.Now().Add(liveness.Patience(d.Lease()))
 			}
 		}
 	}
@@ -82,36 +88,40 @@ func (c *Cache) sampleSuppliers(ctx context.Context) error {
 // resample also takes back a peer that does well without having stepped aside, since it only had a crowd.
 func (c *Cache) resample(ctx context.Context, paces *liveness.Judge, server *api.Node) {
 	name := server.GetName()
-	bar := paces.Bar(name)
-	sample := c.sample(ctx, server, sampleSize(bar.Rate()))
-	if paces.Note(name, c.rank(server), sample); !lags(sample, bar) && slices.Contains(names(c.members.matching(present)), name) {
+	bar, near := paces.Bar(name), server.GetRegion() == c.node.Region
+	if !near && !c.maySample() {
+		return
+	}
+	sample := c.sample(ctx, server, sampleSize(bar))
+	switch paces.Note(name, c.rank(server), sample); {
+	case lags(sample, bar):
+	case !near:
+		c.standing.vain.Add(sampleSize(bar))
+	case slices.Contains(names(c.members.matching(present)), name):
 		paces.Acquit(name)
 	}
 }
 
 func present(p *peer) bool { return !p.gone }
 
-// outdone condemns a server if one of some others does far better on a sample.
-func (c *Cache) outdone(ctx context.Context, paces *liveness.Judge, server *api.Node, others []*api.Node) bool {
+// settleDoubt condemns a server if one of some others does far better on a sample.
+func (c *Cache) settleDoubt(ctx context.Context, paces *liveness.Judge, server *api.Node, others []*api.Node) {
 	others = slices.DeleteFunc(slices.Clone(others), func(n *api.Node) bool {
 		return n == server || c.rank(n) < c.rank(server) || paces.Verdict(n.GetName()) != outlier.Sound
 	})
 	if len(others) == 0 {
-		return false
+		return
 	}
-	size := c.linkSampleSize()
-	if c.rank(server) == int(placement.Near) {
-		size = node.MostZeros
-	}
+	size := sampleSize(paces.Total(server.GetName()))
 	var rival outlier.Pace
 	var beside sync.WaitGroup
 	beside.Go(func() { rival = c.sample(ctx, others[rand.IntN(len(others))], size) })
 	own := c.sample(ctx, server, size)
-	if beside.Wait(); !lags(own, rival) {
-		return false
+	if beside.Wait(); lags(own, rival) {
+		paces.Condemn(server.GetName(), c.rank(server), own, rival)
+	} else {
+		c.standing.vain.Add(2 * size)
 	}
-	paces.Condemn(server.GetName(), c.rank(server), own, rival)
-	return true
 }
 
 func (c *Cache) awaitLook(ctx context.Context) bool {

@@ -1,13 +1,13 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -140,13 +140,18 @@ func likely(entry *api.File, n *api.Node) bool {
 	return !n.GetDraining() && holds(entry)(n) && (entry.GetObject() == "" || placement.Likely(n, entry.GetRegions()))
 }
 
-// leaves reports whether a run is to give up a slow server for another. It does so only once.
-func (c *Cache) leaves(u *upstream, server *api.Node, r *run) bool {
-	if u == c.lenders || u.paces.Verdict(server.GetName()) != outlier.Slow { // the planner chooses among lenders
+// passesOver reports whether a server is slow, and another would be asked for a file first. The planner chooses among lenders.
+func (c *Cache) passesOver(u *upstream, server *api.Node, entry *api.File) bool {
+	if u == c.lenders || u.paces.Verdict(server.GetName()) != outlier.Slow {
 		return false
 	}
-	_, servers := c.sources(r.entry)
-	return len(servers) > 0 && servers[0].GetName() != server.GetName() && !r.moved.Swap(true)
+	_, servers := c.sources(entry)
+	return len(servers) > 0 && servers[0].GetName() != server.GetName()
+}
+
+// leaves reports whether a run is to give up a slow server for another. It does so only once.
+func (c *Cache) leaves(u *upstream, server *api.Node, r *run) bool {
+	return c.passesOver(u, server, r.entry) && !r.moved.Swap(true)
 }
 
 // excess is how much longer an origin took to get a file ready than reading all of it should.
@@ -156,15 +161,15 @@ func excess(since time.Time, size int64) time.Duration {
 
 // fetchTimed is upstream.fetch for a run. A wait for the archive counts only once it is over, since it may be for a tape that another origin would need too.
 func (c *Cache) fetchTimed(ctx context.Context, u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
-	var parked atomic.Pointer[time.Time]
-	ctx, timing := u.paces.Time(ctx, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return parked.Load() == nil && c.leaves(u, server, r) })
+	var parked time.Time
+	ctx, timing := u.paces.Time(ctx, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return c.leaves(u, server, r) })
 	heard := f.Heard
 	f.Heard = func(state content.State) {
 		if state != content.Ready {
 			timing.Pause(0)
-			parked.CompareAndSwap(nil, new(time.Now()))
-		} else if since := parked.Swap(nil); since != nil {
-			timing.Backdate(excess(*since, f.File.Size))
+			parked = cmp.Or(parked, time.Now())
+		} else if !parked.IsZero() {
+			timing.Backdate(excess(parked, f.File.Size))
 			timing.Resume()
 		}
 		if heard != nil {
@@ -252,7 +257,7 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 		return err
 	}
 	r.stalled.Store(true)
-	if err := c.awaitReady(u, server, f, last); err != nil {
+	if err := c.awaitReady(u, server, r.entry, f, last); err != nil {
 		return err
 	}
 	f.MayDelay = false
@@ -260,13 +265,13 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 }
 
 // awaitReady asks for no blocks of a file, which an origin answers once it could send them.
-func (c *Cache) awaitReady(u *upstream, server *api.Node, f content.Fetch, last bool) error {
+func (c *Cache) awaitReady(u *upstream, server *api.Node, entry *api.File, f content.Fetch, last bool) error {
 	_, err, _ := u.awaiting.Do(fmt.Sprint(server.GetName(), " ", f.ID), func() (any, error) {
 		f.Name, f.Address, f.First, f.Count, f.MayDelay = server.GetName(), server.GetAddress(), 0, 0, true
 		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
 		asked := time.Now()
-		_, timing := u.paces.Time(c.life, server.GetName(), c.rank(server), nil)
-		err := u.fetch(c.life, f, last, nil)
+		ctx, timing := u.paces.Time(c.life, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return !last && c.passesOver(u, server, entry) })
+		err := u.fetch(ctx, f, last, nil)
 		u.note(server, f, err, asked)
 		timing.Backdate(excess(asked, f.File.Size))
 		return nil, timing.End(err)
@@ -279,7 +284,7 @@ func (c *Cache) awaitHash(entry *api.File) {
 	u, servers := c.sources(entry)
 	if f, err := content.NewFetch(entry, ""); err == nil && len(servers) > 0 {
 		f.Patience = c.originPatience()
-		_ = c.awaitReady(u, servers[0], f, lastHope(entry, servers, 0))
+		_ = c.awaitReady(u, servers[0], entry, f, lastHope(entry, servers, 0))
 	}
 }
 

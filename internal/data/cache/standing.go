@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -15,8 +16,8 @@ import (
 // Nothing goes around a file's owner, so a slow cache must step aside: when its disks or its way in are far behind
 // its peers', or they find it far slower than their other sources.
 
-// It steps aside for its way in after wayStrikes samples in a row have lagged its peers', which it asks for up to wayTries times.
-const wayStrikes, wayTries = 2, 5
+// It steps aside for its way in once wayStrikes samples in a row have lagged its peers', for which it waits up to wayLooks.
+const wayStrikes, wayLooks = 2, 4 * outlier.Looks
 
 // standing is how a cache compares with its peers.
 type standing struct {
@@ -26,6 +27,8 @@ type standing struct {
 	asks, asked atomic.Int64
 	wayIn       atomic.Pointer[outlier.Pace] // its last such sample, while one is wanted
 	wayLags     atomic.Bool
+	vain        atomic.Int64 // bytes of samples that showed nothing, since began
+	began       time.Time
 }
 
 // watchStanding steps aside while this cache is slow, and a fit one can stand in.
@@ -65,21 +68,25 @@ func (c *Cache) accused(sending float64) bool {
 // been of slow files, or from a slow origin, or over a link that has just become full.
 func (c *Cache) watchWayIn(ctx context.Context) error {
 	s, name := &c.standing, c.node.Name
-	for next := time.Now(); c.awaitLook(ctx); {
-		began, verdict := time.Now(), s.fetches.Verdict(name)
-		switch size := s.asked.Swap(0); {
+	for c.awaitLook(ctx) {
+		asked := slices.ContainsFunc(c.answers.fresh(), func(n note) bool { return n.AsksWayIn > 0 })
+		switch size, verdict := s.asked.Swap(0), s.fetches.Verdict(name); {
 		case s.wayLags.Load() && verdict == outlier.Slow:
-			s.fetches.Note(name, 0, c.sampleWayIn(ctx, sampleSize(s.fetches.Bar(name).Rate())))
-		case verdict != outlier.Sound && began.After(next):
-			if s.wayLags.Store(c.wayInLags(ctx)); !s.wayLags.Load() {
-				s.fetches.Acquit(name)
-				next = time.Now().Add(idleAfterSample * s.wayIn.Load().Busy)
+			if bar := s.fetches.Bar(name); c.maySample() {
+				own, _ := c.wayInLags(ctx, sampleSize(bar), bar)
+				s.fetches.Note(name, 0, own)
 			}
-		case size > 0:
-			c.sampleWayIn(ctx, size)
+			for range outlier.Looks {
+				c.awaitLook(ctx)
+			}
+		case verdict != outlier.Sound && c.maySample():
+			if s.wayLags.Store(c.testWayIn(ctx)); !s.wayLags.Load() {
+				s.fetches.Acquit(name)
+			}
+		case size > 0 && s.wayIn.Load() == nil: // the asker's allowance bounds these
+			s.wayIn.Store(new(c.sampleWayIn(ctx, size)))
 		default:
-			s.wayLags.Store(false)
-			if !slices.ContainsFunc(c.answers.fresh(), func(n note) bool { return n.AsksWayIn > 0 }) {
+			if s.wayLags.Store(false); !asked && size == 0 {
 				s.wayIn.Store(nil)
 			}
 		}
@@ -87,49 +94,56 @@ func (c *Cache) watchWayIn(ctx context.Context) error {
 	return nil
 }
 
-func (c *Cache) wayInLags(ctx context.Context) bool {
-	s, size := &c.standing, c.linkSampleSize()
+// testWayIn compares samples with the middle one of its peers'.
+func (c *Cache) testWayIn(ctx context.Context) bool {
+	s, size := &c.standing, sampleSize(c.fetching())
 	s.asks.Store(size)
 	defer s.asks.Store(0)
-	for try, strikes := 0, 0; try < wayTries; try++ {
-		own, votes, bar := c.sampleWayIn(ctx, size), 0, (*outlier.Pace)(nil)
-		if !c.awaitLook(ctx) {
-			break
+	var peers []note
+	for look := 0; len(peers) == 0; look++ {
+		if look == wayLooks || !c.awaitLook(ctx) {
+			return false
 		}
-		for _, n := range c.answers.fresh() {
-			if n.WayIn != nil && lags(own, *n.WayIn) {
-				votes, bar = votes+1, n.WayIn
-			} else if n.WayIn != nil {
-				votes--
-			}
-		}
-		if votes < 0 || !own.Over(liveness.TransferFloor) {
-			break
-		} else if bar == nil {
-			continue
-		}
-		if strikes++; strikes == wayStrikes {
-			s.fetches.Condemn(c.node.Name, 0, own, *bar)
+		peers = slices.DeleteFunc(c.answers.fresh(), func(n note) bool { return n.WayIn == nil })
+	}
+	slices.SortFunc(peers, func(a, b note) int { return cmp.Compare(a.WayIn.Rate(), b.WayIn.Rate()) })
+	bar := *peers[len(peers)/2].WayIn
+	for strike := 1; ; strike++ {
+		if own, lagged := c.wayInLags(ctx, size, bar); !lagged {
+			s.vain.Add(size * int64(len(peers)*len(c.originNodes())))
+			return false
+		} else if strike == wayStrikes {
+			s.fetches.Condemn(c.node.Name, 0, own, bar)
 			return true
 		}
 	}
-	return false
 }
 
-// sampleWayIn returns the pace of the quickest origin, and keeps it for the peers.
+func (c *Cache) wayInLags(ctx context.Context, size int64, bar outlier.Pace) (outlier.Pace, bool) {
+	own := c.sampleWayIn(ctx, size)
+	if !lags(own, bar) {
+		c.standing.vain.Add(size * int64(len(c.originNodes())))
+	}
+	return own, lags(own, bar)
+}
+
+func (c *Cache) originNodes() []*api.Node {
+	return c.node.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+}
+
+// sampleWayIn returns the pace of the quickest origin.
 func (c *Cache) sampleWayIn(ctx context.Context, size int64) (best outlier.Pace) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var first sync.Once
 	var all sync.WaitGroup
-	for _, origin := range c.node.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
+	for _, origin := range c.originNodes() {
 		all.Go(func() {
-			if p := c.sample(ctx, origin, size); p.Calls > 0 {
+			if p := c.sample(ctx, origin, size); p.Busy > 0 {
 				first.Do(func() { best = p; cancel() })
 			}
 		})
 	}
 	all.Wait()
-	c.standing.wayIn.Store(new(best))
 	return best
 }

@@ -11,7 +11,11 @@ import (
 	"example.org/tess/internal/platform/outlier"
 )
 
-const sampleBlocks = 256 << 10 / content.BlockSize
+const (
+	sampleBlocks = 512 << 10 / content.BlockSize
+	// idleAfterSample is how many times its length must pass before the next.
+	idleAfterSample = 16
+)
 
 // FindsSlow names the caches that it goes around.
 func (c *Client) FindsSlow() []string { return c.paces.Outliers() }
@@ -40,15 +44,16 @@ func (c *Client) timed(ctx context.Context, client *sealed.Client, cache *api.No
 	return client.DoTimed(ctx, timing, r.fetch, r.deliver)
 }
 
-// sample settles a doubt, by timing another cache on some blocks that the doubted one holds. It may have to get them first.
+// sample settles a doubt, by timing another cache on some blocks that the doubted one holds. A first read connects, and has it get them.
 func (c *Client) sample(cache *api.Node, req *api.ReadRequest) {
-	patience := Patience(c.directory())
+	began, patience := time.Now(), Patience(c.directory())
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	fetch := sealed.Fetch{Address: cache.GetAddress(), Request: req, File: content.FileOf(req.GetInput().GetFile()), Patience: patience}
-	for range 2 {
+	drop := func(sealed.Batch) error { return nil }
+	if c.caches.Do(ctx, fetch, drop) == nil {
 		ctx, timing := c.paces.Time(ctx, cache.GetName(), rank(cache), nil)
-		_ = c.caches.DoTimed(ctx, timing, fetch, func(sealed.Batch) error { return nil }) // the doubt then stays
+		_ = c.caches.DoTimed(ctx, timing, fetch, drop) // the doubt then stays
 	}
-	time.AfterFunc(patience, func() { c.sampling.Store(false) })
+	time.AfterFunc(max(patience, idleAfterSample*time.Since(began)), func() { c.sampling.Store(false) })
 }
