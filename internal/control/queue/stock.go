@@ -156,7 +156,7 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 		return other.Live() && h.GetSavedS()+age(other) >= max(age(c.GetRun()), c.GetReport().GetUsage().GetSavedS())
 	}
 	switch {
-	case at == committed:
+	case h.output() != nil:
 		return api.Cause_CAUSE_OUTRUN, "another attempt committed first"
 	case at.ended():
 		return api.Cause_CAUSE_STOPPED, "its job had ended when the leader heard of it"

@@ -154,7 +154,7 @@ func (ss *Stocks) review() {
 	}
 }
 
-// releaseLate releases the jobs that could not wait for the other work to end.
+// releaseLate releases the jobs that are expected to outlast all other work. What they might take at worst would release nearly all.
 func (ss *Stocks) releaseLate(st *stock) {
 	g := ss.s.state
 	if g.Now < st.judged+g.Length/roundsPerJob {
@@ -162,7 +162,7 @@ func (ss *Stocks) releaseLate(st *stock) {
 	}
 	st.judged = g.Now
 	for _, a := range st.aside {
-		if g.Estimate(a.Job); float64(a.Urgency) > g.Remaining() {
+		if g.Estimate(a.Job); float64(a.Length) > g.Remaining() {
 			ss.release(a)
 		}
 	}

@@ -85,3 +85,21 @@ func TestTheStockOfARegionThatIsAwayRunsLast(t *testing.T) {
 		g.audit()
 	}
 }
+
+func TestOnlyAJobThatIsExpectedToEndLastLeavesAStockEarly(t *testing.T) {
+	g, a, _ := stockedRig(t)
+	g.submit(Task{User: "other"}, many(30, reading(1))...)
+	g.match()
+	jobs := untried(30, 1)
+	for i := range jobs {
+		jobs[i].Region, jobs[i].Saves, jobs[i].Estimate = "a", false, 25_000
+	}
+	jobs[0].Estimate = 1e6
+	g.RemovePilot(a)
+	g.Stocks().SetAway("a", true)
+	task := g.submit(Task{User: "u"}, jobs...)
+	g.letPass(10)
+	if long, usual := g.Stocks().SetAside(JobID{Task: task}), g.Stocks().SetAside(JobID{Task: task, Job: 1}); long || !usual {
+		t.Errorf("the long job is set aside: %v; the others: %v", long, usual)
+	}
+}
