@@ -50,6 +50,11 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [One judge for failed attempts](retry-policy.md)
 - [Which old releases may run beside this one](old-peers.md)
 - [Several live attempts of the same steps](racing-in-the-log.md)
+- [Demoting members that have long been silent](demotion.md)
+- [Datasets that a group keeps](group-datasets.md)
+- [Progress, and the time left](progress.md)
+- [Reusing steps](reuse.md)
+- [A leader with a slow link](slow-leader.md)
 
 ## Caches, origins and stores
 
@@ -79,6 +84,10 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [One store, many disks](store-disks.md)
 - [Uploads in turn, and late ones twice](uploads-in-turn.md)
 - [The stores' CPU for a gigabyte](store-cpu.md)
+- [Caches that are cut off from a source](cut-off-caches.md)
+- [Reaching grid storage](grid-storage.md)
+- [Hashing ahead of need](hashing-ahead.md)
+- [Slow is no worse than dead](slow-parts.md)
 
 ## Pilots and jobs
 
@@ -104,6 +113,8 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [One rule for HTTP, xroot and files](three-ways.md)
 - [GPUs: device files in the sandbox, and the batch system's word](gpus.md)
 - [What a trivial job costs](cost-of-a-job.md)
+- [Back ends for the sites that had none](back-ends.md)
+- [How a pilot gets its program](releases.md)
 
 ## Commands and clients
 
@@ -114,6 +125,10 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [The web page is a client](web-page.md)
 - [A bundle records where its files came from](sending-again.md)
 - [How tess.map knows that a job computed what the caller would have](map-checks.md)
+- [Repeating a failed step](failed-step.md)
+- [An answer that sharpens](partial-results.md)
+- [The wheel, futures, law and coffea](python-tools.md)
+- [Metadata, seeds and second inputs](second-inputs.md)
 
 ## Testing and measuring
 

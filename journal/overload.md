@@ -1,34 +1,34 @@
-# Overload: read a request at once, or refuse it
+# A grid that is short of cores
 
 ## The problem
 
-Limits on queued jobs protect the log, but a request must be decoded before they can be checked, and that takes memory.
+A replay of 500 slots (`night` 14001, as [beside the peer](peer-night.md)) once stopped at 581 of 3,485 jobs, and its logs were lost. Its 16 cores had waited 2,100 s for their host.
+Such a replay runs some 200 servers and pilots with a lease of 2 s, and needs about seven cores.
 
-## First design: wait before reading (80e8b20)
+## What was run
 
-A request took a share of a 128 MiB budget by its `Content-Length`, and waited up to 2 s for it with its body unread. That costs no
-memory for those who wait, and it passed a test with 100 small submissions at once.
+Each row is one run, unless it says otherwise.
 
-It failed `BenchmarkOverload`, where 2,000 callers of one user send 100 KB tasks without pause: another user's submission
-got no answer in 30 s. Two flaws fit that, and I fixed both without telling them apart. Unread bodies use up their HTTP/2 connection's
-flow-control window, so admitted requests on that connection cannot get their own bodies, and a follower forwards everyone over one
-connection. And the budget was first come, first served, so one user could fill it.
-
-## Second design: two stages, each shared by user (789afee)
-
-The body is read at once under a byte budget, or refused at once. Only then does the request wait for one of its user's 16 turns.
-
-| The other user's 20 jobs, from submit to done | |
+| Cores | Result |
 |---|---|
-| Wait before reading, on a busy machine | gave up after 30 s |
-| Read or refuse, on the same busy machine | worst of 10: 0.63 s |
+| The same 16 beside the peer, the same build, and a quiet host | Sound: 2,550 jobs in the 260 s that it was given |
+| 10 of a busy machine | Finished at 1.52. One sound job lost a try, to [a fault of the fence](metadata-fence.md) that is now fixed. |
+| 6 of a busy machine | 201 jobs in 330 s. Jobs stalled for 68% of their time, against 69% in the first run. |
+| 2 for 50 s, and then 32 | No commit meanwhile. It was at its usual rate within 20 s, with no violation but that of the counts at its time limit. |
+| Five replays at once, on 10, 8, 6, 5 and 3 cores; the first two had 40 s of busy loops beside them | At most 15 jobs each in 130 s, in two rounds. The one with 10 cores did not recover in the 80 s after its loops. |
 
-Raw bodies now take up to 256 MiB, which is the price. The figures on a quiet machine are in [the manual](../docs/performance.md#the-control-plane).
+In the third, 3,737 attempts ended because their pilot fell silent, and 205 succeeded. The pilots were alive. Relays heard no leader, there were three elections, and finished outputs were refused since their attempts had been replaced.
+So a grid that answers late starts its jobs again, which costs more than running them. The first run was very likely the same, though without its logs that is not proven.
 
-## Many users, and callers that freeze
+## Longer leases did not help
 
-With 200 users the flood fills the whole body budget. The peak is 2 GiB and does not grow with the flood's length (2.2 GiB after 256,000 refusals, 2.4 after 106,000). The leader's rule for
-spacing collections makes half of it. That rule shortens the tail of match latency, so it stays.
+The guess was that false alarms keep the collapse going. So the leader counted the pilots that came back after their lease had run out. From the second wave of them in a region, each wave doubled that region's leases, up to 16 times, and 30 calm leases halved them.
 
-Each user could have 16 requests in the queue for a turn, so in a test with 400 users a newcomer was refused after its 2 s. Now each user has one there.
-A caller that froze in mid-request kept its room for ever, and four could shut the gate. It now loses the room after a minute without a byte. A limit on the whole body would have cut off slow links.
+In the five replays at once, over two rounds, that took the attempts lost to silence from 8,721 to 7,822, and the commits by 130 s from 22 to 12. A third round timed out for both builds.
+That is no gain, so it is not in the product. The code is in [overload.patch](overload.patch). Two reasons are likely, and neither was tested: a new leader forgets the stretch, and caches, stores and relays have timeouts of their own.
+The trial was also too harsh to show a small gain, since the five grids shared one kernel.
+
+## What is left
+
+The leader goes on binding a job to every slot, however few of them finish. The next thing to try is to bind fewer while attempts are being lost, as TCP narrows its window.
+A real grid has a lease of 60 s and a machine for each server, so it is much further from this edge. Nothing has shown how far.

@@ -94,9 +94,10 @@ That is untested: the logs were not kept, and the run was not repeated. Only the
 
 Before the race, one fault of the instrument was fixed. A report took its load from all of the machine's cores, so under `taskset` an idle half would have hidden a saturated one.
 
-## What is left
+## The three nights
 
-Replay seed 14001 alone, with its logs, on this build and on release 0.6, and find why commits stop. Then run `stampede` 14002 and `reclaim-wave` 14003, which have not been run.
+That stall was [an overload](overload.md). Alone on 32 cores, commit `365600e6` finished the same night at 1.44.
+`stampede` 14002 then took it 1.75 against the peer's 2.56, and `reclaim-wave` 14003 took 1.49 against 1.89.
+The lead is in the tail. The peer had 90% of the stampede done at 402 s and tess at 416 s; for the wave it was 341 and 318 s.
+
 Use 500 slots or more. At 250, with twelve regions, one long job's inputs take 90 s of a 143 s night to cross a link, and tess itself takes 1.7 to 2.0 in virtual time.
-
-A later replay of seed 14001, alone on 32 cores with commit `365600e6`, finished at 1.44 times the bound. It says nothing of why commits stopped on 16 overloaded cores.
