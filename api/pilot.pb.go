@@ -1918,6 +1918,7 @@ type Binding struct {
 	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                                                            // set if it is bound beside another attempt of the same steps
 	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                                                    // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
 	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                                                         // set for every attempt of a task with --reuse
+	Withheld             []string               `protobuf:"bytes,311,rep,name=withheld,proto3" json:"withheld,omitempty"`                                                                   // those of TESS_TASK and TESS_JOB that get no number, since other jobs may reuse its steps
 	Meta                 map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // of its dataset; each fills {meta.KEY}
 	Seeds                *Seeds                 `protobuf:"bytes,301,opt,name=seeds,proto3" json:"seeds,omitempty"`                                                                         // unset unless its task uses them
 	With                 []*NamedInputs         `protobuf:"bytes,302,rep,name=with,proto3" json:"with,omitempty"`                                                                           // for every step, as whole files. A merge of pieces has none.
@@ -2120,6 +2121,13 @@ func (x *Binding) GetGiveWay() float64 {
 func (x *Binding) GetReuse() *Reuse {
 	if x != nil {
 		return x.Reuse
+	}
+	return nil
+}
+
+func (x *Binding) GetWithheld() []string {
+	if x != nil {
+		return x.Withheld
 	}
 	return nil
 }
@@ -3504,7 +3512,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
 	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
-	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xbd\t\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xda\t\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -3530,7 +3538,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
 	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12%\n" +
-	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x12/\n" +
+	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x12\x1b\n" +
+	"\bwithheld\x18\xb7\x02 \x03(\tR\bwithheld\x12/\n" +
 	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Binding.MetaEntryR\x04meta\x12%\n" +
 	"\x05seeds\x18\xad\x02 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12)\n" +
 	"\x04with\x18\xae\x02 \x03(\v2\x14.tess.v1.NamedInputsR\x04with\x12/\n" +

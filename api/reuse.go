@@ -2,6 +2,16 @@ package api
 
 import "sort"
 
+// These tell a program its task's number and its job's. The last names a pipe, each of whose steps starts with the job's.
+const (
+	TaskVariable = "TESS_TASK"
+	JobVariable  = "TESS_JOB"
+	StepVariable = "TESS_STEP"
+)
+
+// Withheld is the value of each variable in Binding.Withheld. No language reads it as a number, where one that is unset would often be 0.
+const Withheld = "withheld:--reuse"
+
 // Covered reports whether the steps from first up to end are all named in a job's list.
 func Covered(list []*Reused, first, end int) bool {
 	left := end - first

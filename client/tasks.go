@@ -126,12 +126,19 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
 	}
 	freeJobs(spec)
+	mentions, err := local.bundle.mentions(ctx, spec)
+	if err != nil {
+		return nil, err
+	}
+	warnings = append(warnings, mentionWarnings(mentions)...)
 	var resp *api.SubmitResponse
 	sender := &sending{Client: c, private: spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() error {
 		bundle, image, err := sender.send(ctx, local, spec.GetSoftware())
 		if err != nil {
 			return err
+		} else if bundle != nil {
+			bundle.Mentions = mentions
 		}
 		spec.Bundle, spec.Image = cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
 		resp, err = keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
@@ -170,6 +177,18 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 	var warnings []string
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
 	freeJobs(spec)
+	if spec.GetReuse() { // what has run before depends on them
+		bundle, bundleErr := local.bundle.describe(ctx)
+		image, imageErr := local.image.describe(ctx)
+		if bundle != nil {
+			bundle.Mentions, bundleErr = local.bundle.mentions(ctx, spec)
+		}
+		if err := cmp.Or(bundleErr, imageErr); err != nil {
+			return nil, err
+		}
+		spec.Bundle, spec.Image = cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
+		warnings = append(warnings, mentionWarnings(bundle.GetMentions())...)
+	}
 	plan, err := c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
 	if err != nil {
 		return nil, err

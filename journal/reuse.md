@@ -36,8 +36,16 @@ That test fired as soon as metadata, seeds and second inputs were added. What ne
 - **Sites.** Each attempt now records its site's token, and whether that serves one user. A plan inherits both from what it reuses, so a revocation reaches copies of copies.
 - **Witnesses** of a map lie in its steps' outputs, so they are reused with them, and the new session repeats them as it does any others.
 
-`TESS_TASK` and `TESS_JOB` stay visible, and are not in the key unless the command names them. Hiding them would make the key complete, but a shell would then seed every job with nothing, on the first run too.
-A sent script that reads them does not repeat, and gets its first run's values. That is the largest gap that is left.
+`TESS_TASK` and `TESS_JOB` at first stayed visible, and were in the key only if the command named them. A sent script that read them got its first run's values. Three ways to close that were weighed:
+
+| Way | Why not alone |
+|---|---|
+| Always put the job's number in the key | One new file shifts all later jobs, so adding 2% would cost about half. |
+| Unset them | A shell then seeds every job with nothing, in silence, on the first run too. |
+| Search the sent files for the names | It misses software, images, compressed files and names that are put together. |
+
+The last two are joined. A job gets a number if anything that tess can read names it, and is then matched only with jobs of that number. Otherwise it gets a text on which arithmetic fails in shells and in Python,
+and which is the same in every job, so a reused step equals a fresh one. C's `atoi` still reads it as 0. tess's own loops for programs that stay up do not spell the names out, or no map could follow a shifted file.
 
 ## Figures
 

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/results"
 )
@@ -253,6 +254,58 @@ func TestStepsThatHaveRunAreNotRunAgain(t *testing.T) {
 		g.Run("dataset", "add", "seconds", "seconds/", "--meta", "xsec=2")
 		want(8, "with metadata")
 		want(0, "with the same again")
+	})
+
+	story("numbers", func(t *testing.T, g *gridtest.Grid, _ func(string, ...string) marked) {
+		addNamed(g, "shifts", "b", "c")
+		addNamed(g, "shifts", "a")
+		// printed returns what each job has printed, with its own task's number as T.
+		printed := func(task string, jobs int) (all []string) {
+			g.Run("wait", task)
+			for job := range jobs {
+				all = append(all, strings.ReplaceAll(g.Run("logs", fmt.Sprint(task, ".", job)), "task"+task, "T"))
+			}
+			return all
+		}
+		submit := func(options string) string {
+			return g.Run(strings.Fields("submit --files-per-job 1 " + options + " {input}")...)
+		}
+		const resident = `echo >"$TESS_ASK"; read job rest <"$TESS_STEP"; echo $job`
+		withheld := slices.Repeat([]string{api.Withheld}, 3)
+		for _, c := range []struct {
+			script, first, options string
+			want                   []string
+		}{
+			{"echo $TESS_JOB", "--reuse", "--send toy -- sh toy/run", []string{"0", "1", "2"}},
+			{"echo task$TESS_TASK", "--reuse", "--send toy -- sh toy/run", []string{"T", "T", "T"}},
+			{resident, "--reuse", "--stay-up --send toy -- sh toy/run", []string{"0", "1", "2"}},
+			{`printenv TESS_""JOB`, "--reuse", "--send toy -- sh toy/run", withheld},
+			{`printenv TESS_""TASK`, "--reuse", "--send toy -- sh toy/run", withheld},
+			{`printenv TESS""_JOB`, "", "--send toy -- sh toy/run", withheld},
+			{"printenv $NAME", "--reuse", "--env NAME=TESS_JOB --send toy -- sh toy/run", []string{"0", "1", "2"}},
+		} {
+			g.Write(g.Work, "toy/run", []byte(c.script))
+			g.Run("wait", submit(c.first+" --dataset shifts@1 "+c.options))
+			if got := printed(submit("--reuse --dataset shifts "+c.options), 3); !slices.Equal(got, c.want) {
+				t.Errorf("%s printed %q, want %q", c.script, got, c.want)
+			}
+		}
+		g.Write(g.Work, "toy/run", []byte("exit 1"))
+		task := submit("--reuse --no-hold --dataset shifts@1 --send toy -- sh toy/run")
+		g.Try("wait", task)
+		g.Write(g.Work, "toy/run", []byte("echo $TESS_JOB"))
+		g.Run("retry", task, "--send", "toy")
+		if got := printed(task, 2); !slices.Equal(got, []string{"0", "1"}) {
+			t.Errorf("a retry with a new script printed %q", got)
+		}
+	})
+
+	story("planned", func(t *testing.T, g *gridtest.Grid, run func(string, ...string) marked) {
+		g.Write(g.Work, "table", []byte("1"))
+		run("--reuse --send table")
+		if plan := submitMarked(g, "--dry-run --reuse --dataset planned --send table"); !strings.Contains(plan, "7 of 7") {
+			t.Errorf("the plan is %s", plan)
+		}
 	})
 
 	story("refused", func(t *testing.T, g *gridtest.Grid, _ func(string, ...string) marked) {

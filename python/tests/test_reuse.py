@@ -1,4 +1,5 @@
 import json
+import os
 import subprocess
 import sys
 
@@ -35,6 +36,18 @@ def test_a_later_session_runs_only_the_new_file(archive, tmp_path, options):
     assert [n for start, count, *_ in second for n in range(start, start + count)] == list(range(4000))
     assert [run for run in second if run[0] // 1000 != 1] == first
     assert {cut for _, _, cut, _ in edited} == {2}
+
+
+def test_a_function_that_reads_the_number_of_its_job_gets_this_tasks(archive):
+    def numbers(events):
+        return {os.environ["TESS_JOB"]: {int(events.number[0]) // 1000}}
+
+    for files in ([1, 2], [0]):
+        for number in files:
+            write(archive / "shifts" / f"{number}.root", 1000 * number, 1000, False)
+        subprocess.run(["tess", "dataset", "add", "shifts", "shifts/"], check=True)
+        found = tess.map(numbers, "shifts", reuse=True, files_per_job=1, check=False).result()
+    assert found == {"0": {0}, "1": {1}, "2": {2}}
 
 
 def test_pdb_stops_where_the_function_raised(tmp_path):

@@ -159,6 +159,7 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 		binding.Program = proto.CloneOf(binding.GetProgram())
 		proto.Merge(binding.GetProgram(), &api.Program{Env: maps.Clone(env)})
 	}
+	binding.Withheld = withheld(info, job, binding)
 	if piece.Room > 0 {
 		binding.Needs = queue.Override(piece.Needs, &api.Needs{Resources: &api.Resources{DiskBytes: piece.Needs.GetResources().GetDiskBytes() + piece.Room}})
 	}

@@ -3,7 +3,9 @@ package binding
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
+	"strings"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,4 +49,22 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 		})
 	}
 	return reuse, nil
+}
+
+// withheld lists the numbers that a job with --reuse is not told, because nothing that tess can read asks for them.
+// So what it cannot read, such as software, cannot make a step depend on them unseen.
+func withheld(info *queue.Info, job *queue.Job, b *api.Binding) (names []string) {
+	sent := info.GetSpec().GetBundle().GetMentions()
+	if !info.Reuses() || sent[api.TaskVariable] != "" { // which reuses nothing
+		return nil
+	}
+	p := b.GetProgram()
+	words := slices.Concat(p.GetCommand(), b.GetArgs(), p.GetMerge(), slices.Collect(maps.Values(p.GetEnv())))
+	namesJob := func(word string) bool {
+		return strings.Contains(word, api.JobVariable) || strings.Contains(word, api.StepVariable)
+	}
+	if len(job.Files) == 0 || sent[api.JobVariable]+sent[api.StepVariable] != "" || slices.ContainsFunc(words, namesJob) {
+		return []string{api.TaskVariable}
+	}
+	return []string{api.TaskVariable, api.JobVariable}
 }

@@ -41,6 +41,7 @@ var classes = map[protoreflect.Name]map[class]string{ //nolint:gochecknoglobals 
 		step: "id dataset " + // only where they can be seen: see keysOf
 			"program args needs inputs labels software meta seeds with friends",
 		ignored: "bundle image " + // by their content
+			"withheld " + // see search.allows
 			"user output_capability checkpoint_capability resume piece tries may_skip confirmed await_stores staged_columns " +
 			"yield_after_s race give_way reuse",
 	},

@@ -149,7 +149,7 @@ func keysOf(b *api.Binding, job *queue.Job) (units []unit, whole key) {
 	words := slices.Concat(program.GetCommand(), b.GetArgs(), program.GetOutputs())
 	begin := func(level class) *hasher {
 		b.Id, b.Dataset = nil, ""
-		if len(inputs) == 0 || mentions(words, "{job}") || mentions(words, "TESS_JOB") {
+		if mentions(words, "{job}") || len(inputs) == 0 {
 			b.Id = &api.AttemptID{Job: job.Number}
 		}
 		if mentions(words, "{dataset}") || mentions(words, api.StepName) {

@@ -79,6 +79,7 @@ type source struct {
 	task   uint64
 	job    uint32
 	makers queue.Makers
+	told   bool // its number
 }
 
 // A match is where a unit's steps begin in a source.
@@ -90,6 +91,7 @@ type match struct {
 // An asker is a job of the new task.
 type asker struct {
 	job   uint32
+	told  bool          // its number
 	only  []*api.Reused // see Task.Again
 	units []slot
 	whole *source
@@ -148,6 +150,9 @@ func (s *search) goesOn() bool { return len(s.sizes) > 0 && s.seen < mostRead }
 
 // candidates lists the tasks that have the recipe and may be built on, newest first.
 func (s *search) candidates() (tasks []uint64, _ error) {
+	if s.Info.GetSpec().GetBundle().GetMentions()[api.TaskVariable] != "" {
+		return nil, nil
+	}
 	all, err := queue.WithRecipe(s.r, s.recipe[:], mostAlike)
 	own := 0
 	err = errors.Join(err, queue.List(s.r, s.Info.GetUser(), 0, func(id uint64, _ *queue.Progress) (bool, error) {
@@ -164,6 +169,9 @@ func (s *search) candidates() (tasks []uint64, _ error) {
 			return nil, err
 		}
 		if v.Progress.GetCommitted() == 0 || !s.mayBuildOn(v.Progress) {
+			continue
+		}
+		if spec := v.Info.GetSpec(); !v.Info.Reuses() && (spec.GetSoftware() != "" || spec.GetImage() != nil) { // which may have read TESS_TASK
 			continue
 		}
 		trees, err := treesOf(s.r, v.Info)
@@ -188,7 +196,8 @@ func (s *search) mayBuildOn(other *queue.Progress) bool {
 	return s.Info.GetSpec().GetPrivate() || !slices.ContainsFunc(s.Info.GetGroups(), func(group string) bool { return !reads(group) })
 }
 
-func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key, _ error) {
+// keys also reports whether the job's programs are told its number.
+func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key, told bool, _ error) {
 	const mostKept = 10_000 // a builder keeps every file that it has read
 	if s.described += len(job.Files); s.builder == nil || s.described > mostKept {
 		s.builder, s.described = binding.NewBuilder(s.r, nil, nil), 0
@@ -197,7 +206,7 @@ func (s *search) keys(info *queue.Info, job *queue.Job) (units []unit, whole key
 	if err == nil {
 		units, whole = keysOf(b, job)
 	}
-	return units, whole, err
+	return units, whole, !slices.Contains(b.GetWithheld(), api.JobVariable), err
 }
 
 // leadSize is the size of a unit's first input, or -1.
@@ -213,8 +222,8 @@ func (s *search) ask(plan *queue.Plan) error {
 	if s.asked += unitsOf(s.Info, plan); s.asked > MaxUnits {
 		return errTooLarge
 	}
-	units, whole, err := s.keys(s.Info, queue.NewJob(s.Info, plan, nil))
-	a := &asker{job: plan.GetJob(), only: plan.GetReused(), units: make([]slot, len(units))}
+	units, whole, told, err := s.keys(s.Info, queue.NewJob(s.Info, plan, nil))
+	a := &asker{job: plan.GetJob(), told: told, only: plan.GetReused(), units: make([]slot, len(units))}
 	add := func(k key, unit int) {
 		s.wants[k] = cmp.Or(s.wants[k], &want{})
 		s.wants[k].places = append(s.wants[k].places, place{a, unit})
@@ -262,8 +271,8 @@ func (s *search) take(v *queue.View, number uint32) error {
 	if winner == nil || makers.Personal && v.Info.GetUser() != s.Info.GetUser() {
 		return nil
 	}
-	units, whole, err := s.keys(v.Info, job)
-	src := &source{task: v.ID, job: number, makers: makers}
+	units, whole, told, err := s.keys(v.Info, job)
+	src := &source{task: v.ID, job: number, makers: makers, told: told}
 	skipped := job.History.GetSkipped()
 	for _, p := range s.wants[whole].of(number) {
 		if len(skipped) == 0 && p.whole == nil && s.allows(p.asker, src) {
@@ -287,6 +296,9 @@ func (s *search) take(v *queue.View, number uint32) error {
 }
 
 func (s *search) allows(a *asker, src *source) bool {
+	if (a.told || src.told) && a.job != src.job {
+		return false
+	}
 	return !s.Again || slices.ContainsFunc(a.only, func(r *api.Reused) bool { return r.GetTask() == src.task && r.GetJob() == src.job })
 }
 

@@ -113,7 +113,9 @@ func (g *grid) want(want string, info *queue.Info, words string) {
 func (g *grid) commit(info *queue.Info, plans []*queue.Plan) uint64 {
 	g.Helper()
 	var pages queue.Pager
-	g.plan(info, plans, pages.Add)
+	if g.plan(info, plans, pages.Add); !info.GetSpec().GetReuse() {
+		info.Recipe = nil
+	}
 	info.Span, info.Total = uint32(len(plans)), uint32(len(plans))
 	id := g.do(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Info: info, Pages: pages.Take(), Seal: &queue.Seal{}}}}).ID
 	batch := &queue.Batch{}
@@ -209,6 +211,26 @@ func TestOnlyTheirSenderVouchesForFiles(t *testing.T) {
 	g.want("", sending("ada", "edited", "tuesday"), "a")
 	g.want("0-1=1.0:0!", sending("bob", "code", "monday"), "a")
 	g.want("", sending("bob", "code", "tuesday"), "a")
+}
+
+func TestWhatDidNotAskIsReusedOnlyIfAllItsCodeCanBeSearched(t *testing.T) {
+	g := newGrid(t)
+	for _, c := range []struct{ image, want string }{{"", "0-1=1.0:0!|"}, {"alma", "|"}} {
+		imaged := func() *queue.Info {
+			info := task("ada")
+			if c.image != "" {
+				id := g.do(&queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{User: "ada"}}}).ID
+				info.Spec.Image = &api.Upload{
+					Stored: &api.Stored{Object: api.UploadObject(id)}, Manifest: &api.Manifest{Members: []*api.Member{{Name: "image.sif", Hash: []byte(c.image)}}},
+				}
+			}
+			return info
+		}
+		unasked := imaged()
+		unasked.Spec.Reuse = false
+		g.commit(unasked, g.jobs("a b c"))
+		g.want(c.want, imaged(), "a c")
+	}
 }
 
 func TestARemovedTaskLeavesNoRow(t *testing.T) {

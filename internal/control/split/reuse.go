@@ -12,7 +12,7 @@ import (
 func CheckRepeats(spec *api.TaskSpec, plan *queue.Plan) error {
 	p := spec.GetProgram()
 	mounts := func(tag string) bool { return strings.HasPrefix(tag, api.CVMFSTag) }
-	namesTask := func(word string) bool { return strings.Contains(word, "TESS_TASK") }
+	namesTask := func(word string) bool { return strings.Contains(word, api.TaskVariable) }
 	switch {
 	case p.GetImagePath() != "" || slices.ContainsFunc(slices.Concat(spec.GetNeeds().GetTags(), plan.GetNeeds().GetTags()), mounts):
 		return invalid("--reuse cannot go with --cvmfs, or an image there: tess cannot tell whether those files have changed. Use --software, or an image of your own")

@@ -22,10 +22,10 @@ func contentDigest(request proto.Message, uploads ...*api.Upload) ([]byte, error
 		if u == nil {
 			continue
 		}
-		defer func(stored *api.Stored, m *api.Manifest, packs []string) {
-			u.Stored, u.Manifest, u.Packs = stored, m, packs
-		}(u.GetStored(), u.GetManifest(), u.GetPacks())
-		u.Stored, u.Packs = nil, nil
+		defer func(stored *api.Stored, m *api.Manifest, packs []string, mentions map[string]string) {
+			u.Stored, u.Manifest, u.Packs, u.Mentions = stored, m, packs, mentions
+		}(u.GetStored(), u.GetManifest(), u.GetPacks(), u.GetMentions())
+		u.Stored, u.Packs, u.Mentions = nil, nil, nil
 		if len(u.GetManifest().GetNote()) > 0 {
 			u.Manifest = &api.Manifest{Note: u.GetManifest().GetNote()}
 		}

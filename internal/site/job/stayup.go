@@ -26,7 +26,7 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 	if i, _ := a.plan.Inputs(step); a.plan.Listed.PerInput {
 		input = a.inputs.Name(i * a.plan.Width())
 	}
-	lines := append([]string{fmt.Sprint(a.b.GetId().GetJob(), slice, first, last) + " " + input},
+	lines := append([]string{fmt.Sprint(a.plan.ResidentJob(), slice, first, last) + " " + input},
 		a.plan.Told(step, a.inputs.Name, a.plan.Own(step, a.counted, a.friends.trees))...)
 	line := strings.Join(lines, "\n")
 	if strings.Count(line, "\n") >= len(lines) {

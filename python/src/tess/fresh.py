@@ -22,7 +22,7 @@ from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from typing import TypeAlias
 
-from tess.protocol import steps_while
+from tess.protocol import STEP, steps_while
 
 # Slow to import, and known to keep nothing from then that should differ between runs, but for what _renew draws again.
 SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
@@ -150,7 +150,7 @@ def _renew() -> None:
 
 def _become(script: str, source: bytes) -> None:
     """Run the script in the interpreter's own __main__, so that the exit treats its objects as it always does."""
-    del os.environ["TESS_ASK"], os.environ["TESS_STEP"]
+    del os.environ["TESS_ASK"], os.environ[STEP]
     _renew()
     main = vars(sys.modules["__main__"])
     main.clear()

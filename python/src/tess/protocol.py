@@ -7,6 +7,9 @@ import select
 import sys
 from collections.abc import Callable, Generator
 
+# Not spelt out, since a sent file that names these is reused only by jobs of the same number.
+_JOB, STEP = (f"TESS_{name}" for name in ("JOB", "STEP"))
+
 
 def steps() -> Generator[list[str], None, None]:
     """Yield the program's arguments, without its name, once for each step, and set `sys.argv` to match.
@@ -24,7 +27,7 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
         yield arguments
         return
     names = os.environ.get("TESS_VALUES", "")
-    with open(os.environ["TESS_ASK"], "wb", buffering=0) as ask, open(os.environ["TESS_STEP"], "rb") as answers:
+    with open(os.environ["TESS_ASK"], "wb", buffering=0) as ask, open(os.environ[STEP], "rb") as answers:
         while True:
             _flush()
             ask.write(os.fsencode(names) + b"\n")
@@ -37,7 +40,8 @@ def steps_while(fit: Callable[[], bool]) -> Generator[list[str], None, None]:
             if not line:
                 return
             step = dict(zip(["job", "slice", "first", "last", "input"], line.split(" ", 4), strict=True))
-            os.environ["TESS_JOB"] = step.pop("job")
+            if (job := step.pop("job")) != "-1":  # or it is withheld
+                os.environ[_JOB] = job
             step |= {value: os.fsdecode(answers.readline()).removesuffix("\n") for value in names.split()}
             sys.argv[:] = [name, *(_fill(word, step) for word in arguments)]
             yield sys.argv[1:]

@@ -35,8 +35,14 @@ func Environment(b *api.Binding) []string {
 		env = append(env, name+"="+own[name])
 	}
 	id := b.GetId()
-	return withSoftware(append(env, "TESS_CORES="+cores, fmt.Sprint("TESS_TASK=", id.GetTask()),
-		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_PIECE=", id.GetPiece()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt())), b)
+	env = append(env, "TESS_CORES="+cores, fmt.Sprint("TESS_TASK=", id.GetTask()),
+		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_PIECE=", id.GetPiece()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt()))
+	for i, setting := range env {
+		if name, _, _ := strings.Cut(setting, "="); slices.Contains(b.GetWithheld(), name) {
+			env[i] = name + "=" + api.Withheld
+		}
+	}
+	return withSoftware(env, b)
 }
 
 // withSoftware adds the variables of a binding's software to env. The task's own win, except that the software comes first on PATH.
@@ -65,7 +71,15 @@ func SoftwarePath(s *api.Shown) string { return cmp.Or(s.GetEnv()["PATH"], s.Get
 // ForResident leaves out the variables that would go stale in a program that outlives its attempt.
 func ForResident(env []string) []string {
 	return slices.DeleteFunc(slices.Clone(env), func(setting string) bool {
-		name, _, _ := strings.Cut(setting, "=")
-		return slices.Contains([]string{"TESS_JOB", "TESS_PIECE", "TESS_ATTEMPT"}, name)
+		name, value, _ := strings.Cut(setting, "=")
+		return value != api.Withheld && slices.Contains([]string{"TESS_JOB", "TESS_PIECE", "TESS_ATTEMPT"}, name)
 	})
+}
+
+// ResidentJob is the job's number as a program that stays up is told it, which is -1 if that is withheld.
+func (p Plan) ResidentJob() int64 {
+	if slices.Contains(p.b.GetWithheld(), api.JobVariable) {
+		return -1
+	}
+	return int64(p.b.GetId().GetJob())
 }
