@@ -178,8 +178,9 @@ func (r returns) adoptFrom(p *pilot) {
 	}
 }
 
-// adopted has the scheduler hear of a handout that has become live.
+// adopted has the scheduler hear of a handout that has become live. Its pilot's last request may be from before it started.
 func (r returns) adopted(a *attempt) {
+	a.vouchedUntil = r.now + vouchLeases*r.lease()
 	if p := a.pilot; p.request != nil && !p.expired {
 		r.disenrol(p)
 		p.fresh = true

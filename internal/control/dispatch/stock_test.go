@@ -102,3 +102,21 @@ func TestAPilotMayContradictARelayThatHasLostSightOfIt(t *testing.T) {
 		t.Errorf("its result was dropped: %v", g.job(b.GetId().GetTask()).History)
 	}
 }
+
+// After a short cut the leader still has the pilot's last request, which lists no handout. It may see an adoption before it has the log's answer.
+func TestARequestFromBeforeACutDropsNoHandout(t *testing.T) {
+	g := start(t, nil)
+	p := g.pilot("p")
+	p.sync(&api.SyncRequest{})
+	var tasks []uint64
+	for range 100 {
+		id := g.stocked().GetId()
+		p.returned(&api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Parked: &api.Parked{}})
+		tasks = append(tasks, id.GetTask())
+	}
+	for _, task := range tasks {
+		if j := g.job(task); j.State != queue.Running {
+			t.Fatalf("the job is %s: %v", j.State, j.History)
+		}
+	}
+}
