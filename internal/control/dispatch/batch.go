@@ -104,7 +104,7 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 	}
 	if a.race(raced); raced != nil {
 		a.racesFrom = max(raced.usage.GetNextStep(), raced.id.Piece)
-		bound.Races, bound.RacesFrom = raced.id.Attempt, a.racesFrom
+		bound.Races, bound.RacesFrom = wireID(raced.id).GetAttempt(), a.racesFrom
 	}
 	run := &queue.Run{Attempt: bound, Incarnation: p.id, Resources: api.NewResources(b.Resources)}
 	if r.Known(queue.Nights) {

@@ -8,6 +8,7 @@ import (
 	"example.org/tess/internal/control/health"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/control/stock"
 )
 
 // An attempt is proposed or live. It is in reconciler.attempts and in its pilot's list until the log has ended or refused it.
@@ -49,11 +50,13 @@ type attempt struct {
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {
-	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece()}, Handout: id.GetHandout(), Attempt: id.GetAttempt()}
+	attempt, handout := stock.Ordered(id.GetAttempt(), id.GetHandout())
+	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece()}, Handout: handout, Attempt: attempt}
 }
 
 func wireID(id schedule.AttemptID) *api.AttemptID {
-	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: id.Attempt, Handout: id.Handout}
+	attempt, handout := stock.Ordered(id.Attempt, id.Handout)
+	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: attempt, Handout: handout}
 }
 
 // follow takes the queue's changes, and the jobs that were read ahead for them.
@@ -87,7 +90,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		at := run.GetAttempt()
 		p := r.pilot(run.GetIncarnation(), at.GetPilot(), &api.Claims{Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
-		a.race(r.attempts[schedule.AttemptID{JobID: id.JobID, Attempt: at.GetRaces()}])
+		a.race(races{r}.raced(id.JobID, at.GetRaces()))
 		a.racesFrom = at.GetRacesFrom()
 		a.returned = true // only that leader knew
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000

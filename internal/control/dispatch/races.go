@@ -30,7 +30,7 @@ func (r races) remedy() {
 // rival describes the attempt that would race one that is live, if any may.
 func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 	a := r.attempts[id]
-	if !r.Known(queue.Nights) || !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 || id.Handout != 0 {
+	if !r.Known(queue.Nights) || !a.logged || a.ending || a.rival != nil || a.displaced || a.trimTo != 0 {
 		return u, false
 	}
 	j := r.job(id.JobID)
@@ -44,6 +44,21 @@ func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 		u.Needs.Tags = append(slices.Clip(u.Needs.Tags), api.NightsTag)
 	}
 	return u, u.Next < u.End && piece.Past().MayRace()
+}
+
+// raced finds the live attempt that an earlier leader's racer names. A handout is known by more than its number.
+func (r races) raced(id schedule.JobID, number uint32) *attempt {
+	if a := r.attempts[schedule.AttemptID{JobID: id, Attempt: number}]; a != nil || number == 0 {
+		return a
+	}
+	if j := r.job(id); j != nil {
+		for _, run := range j.Earlier {
+			if other := run.GetAttempt().GetId(); run.Handout() && other.GetAttempt() == number {
+				return r.attempts[attemptID(other)]
+			}
+		}
+	}
+	return nil
 }
 
 // race records that a races an older attempt, unless that is nil.

@@ -28,12 +28,16 @@ const raceLease = time.Second
 func straggle(g *grid) straggler { return straggleIn(g, 2) }
 
 func straggleIn(g *grid, steps uint32) straggler {
+	return straggleAs(g, steps, func(s straggler) *api.Binding { return s.slow.take() })
+}
+
+func straggleAs(g *grid, steps uint32, first func(straggler) *api.Binding) straggler {
 	s := straggler{grid: g, slow: g.pilot("slow")}
 	spec := &api.TaskSpec{Program: &api.Program{Command: []string{"true"}, Slices: steps}, Needs: &api.Needs{Resources: &api.Resources{Cores: 1}}}
 	s.task = g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
 		Info: &queue.Info{User: "ada", Spec: spec, Span: 30, Total: 30}, Seal: &queue.Seal{}, MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
-	s.first = s.slow.take()
+	s.first = first(s)
 	ctx, cancel := context.WithCancel(g.t.Context())
 	var renewing sync.WaitGroup
 	s.fallSilent = func() { cancel(); renewing.Wait() }
@@ -75,7 +79,7 @@ func (s straggler) race() (*pilot, *api.Binding) {
 	s.t.Helper()
 	p := s.pilotAt("s1", "fast")
 	b := p.take()
-	if b.GetRace().GetFromStep() != 1 || len(b.Resume) != 1 || b.Resume[0].Attempt != 1 {
+	if b.GetRace().GetFromStep() != 1 || len(b.Resume) != 1 || b.Resume[0].Attempt != s.first.Id.Attempt {
 		s.t.Fatalf("the racer's binding is %v", b)
 	}
 	return p, b

@@ -163,7 +163,8 @@ func (r returns) adoptFrom(p *pilot) {
 	adopt := func(report *api.Report) {
 		id := report.GetId()
 		if _, over := p.findOver(id); id.GetHandout() != 0 && r.own(p, id) == nil && !over {
-			r.log(r.adoption(&api.Sighting{Pilot: p.claims(), Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), nil)
+			r.disenrol(p) // its room is not known until the log has answered
+			r.log(r.adoption(&api.Sighting{Pilot: p.claims(), Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), func(bool) { p.fresh = true })
 		}
 	}
 	for _, h := range p.request.GetHeld() {

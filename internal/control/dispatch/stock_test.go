@@ -12,8 +12,9 @@ import (
 )
 
 // stocked submits a job that fits no pilot of these tests, and returns a handout of it.
-func (g *grid) stocked() *api.Binding {
-	task := g.submit(1 << 40)
+func (g *grid) stocked() *api.Binding { return g.handOut(g.submit(1 << 40)) }
+
+func (g *grid) handOut(task uint64) *api.Binding {
 	g.command(&queue.Command{Kind: &queue.Command_AddStock{AddStock: &queue.AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
 	return &api.Binding{Id: api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, task)}
 }
@@ -119,4 +120,19 @@ func TestARequestFromBeforeACutDropsNoHandout(t *testing.T) {
 			t.Fatalf("the job is %s: %v", j.State, j.History)
 		}
 	}
+}
+
+func TestAHandoutThatHangsIsRaced(t *testing.T) {
+	s := straggleAs(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 2, func(s straggler) *api.Binding {
+		b := s.handOut(s.task)
+		s.slow.until("it is adopted", holding(b), func(*api.SyncResponse) bool { return s.job(s.task).State == queue.Running })
+		return b
+	})
+	fast, b := s.race()
+	s.depose()
+	s.elect()
+	s.fallSilent()
+	s.eventually("the handout is given up", func() bool { fast.sync(holding(b)); return !s.runs()[0].Live() })
+	fast.succeed(b, "a", "b")
+	s.expectCommitted(s.task, 2)
 }

@@ -35,3 +35,11 @@ func Adoption(d *api.Directory, s *api.Sighting, j *queue.Job) *queue.Op {
 	}
 	return &queue.Op{Adopt: adopt}
 }
+
+// Ordered swaps a handout's random number with its ticket's, so that it sorts before an attempt that races it. A second call undoes the first.
+func Ordered(attempt uint32, handout uint64) (uint32, uint64) {
+	if handout == 0 {
+		return attempt, 0
+	}
+	return uint32(handout), handout>>32<<32 | uint64(attempt)
+}
