@@ -99,7 +99,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 		}
 		problems = append(problems, reported(n.Node, status)...)
 		problems = append(problems, savesInDoubt(state, n)...)
-		// Objects never move, so a store that has filled up stays so. With no room at all, its index is at risk.
+		// One full store among roomy ones needs nobody. With no room at all, its index is at risk.
 		if n.Node.Role == api.Role_ROLE_STORE && nearlyFull(status) && (status.GetFreeBytes() == 0 || !roomElsewhere(state)) {
 			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(status.GetFreeBytes()).Human())
 		}

@@ -22,6 +22,12 @@ func (s Space) BelowReserve() int64 {
 	return int64(api.NearlyFull*float64(s.Used+s.Free)) - s.Used
 }
 
+// relieved is how full a nearly full store is once it has moved copies away, and the most that those may make another. So none comes straight back.
+const relieved = api.NearlyFull - 0.05
+
+// BelowRelief is what the store may take from nearly full ones or, if negative, what it gives when it is one.
+func (s Space) BelowRelief() int64 { return int64(relieved*float64(s.Used+s.Free)) - s.Used }
+
 // Roomy returns the stores that stay, and can take so many bytes and not be nearly full.
 func Roomy(stores []*api.NodeState, bytes int64) (roomy []*api.Node) {
 	for _, n := range stores {

@@ -9,7 +9,7 @@ import (
 )
 
 // leaveToOthers refuses an object that would make this store nearly full, while two others at different sites can take it
-// and not be. Objects never move, so otherwise chance could leave one store raising the alarm beside half-empty ones.
+// and not be. That is cheaper than a relief afterwards.
 func (s *server) leaveToOthers(id packs.ID, size int64) error {
 	usage, err := s.disk.Usage()
 	v := s.view.Load()

@@ -62,10 +62,11 @@ func (r repair) noteSurplus(id packs.ID, holders []*api.Node) {
 	}
 }
 
-// shedSurplus goes through the objects whenever a count has found a surplus copy here, and the stores have settled.
+// shedSurplus goes through the objects whenever a count has found a surplus copy here or it needs relief, and the stores have settled.
 func (s *server) shedSurplus(ctx context.Context) error {
 	var after packs.ID
 	var began, rest time.Time // began is zero between passes
+	relieves := false
 	return s.every(ctx, func() bool {
 		v := s.view.Load()
 		if v == nil || v.inGrace() || v.draining || !v.equal(s.surveyed.Load()) || time.Now().Before(rest) {
@@ -77,7 +78,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 			}
 		}
 		if began.IsZero() {
-			if !s.surplusSeen.Swap(false) {
+			if relieves = needsRelief(s, v); !s.surplusSeen.Swap(false) && !relieves {
 				return false
 			}
 			began = time.Now()
@@ -89,7 +90,7 @@ func (s *server) shedSurplus(ctx context.Context) error {
 			}
 		}
 		if err == nil && len(objects) > 0 {
-			err = s.shed(ctx, v, objects)
+			err = s.shed(ctx, v, objects, newRelief(s, v, relieves))
 		}
 		switch lease := s.Directory().Lease(); {
 		case err != nil:
@@ -111,14 +112,29 @@ type surplus struct {
 }
 
 // shed drops the surplus copies among some objects.
-func (s *server) shed(ctx context.Context, v *view, objects []packs.Object) error {
-	found, err := s.findSurplus(ctx, v, idsOf(objects))
-	if len(found) == 0 || err != nil {
+func (s *server) shed(ctx context.Context, v *view, objects []packs.Object, relief *relief) error {
+	holders, err := s.count(ctx, v, v.up, idsOf(objects))
+	var found []surplus
+	var needed []int
+	for i, h := range holders {
+		if h.uploading {
+			continue
+		} else if keepers := v.policy.Keepers(h.staying, objects[i].Key); placement.Among(keepers, s.self()) {
+			needed = append(needed, i)
+		} else {
+			found, relief.excess = append(found, surplus{objects[i].ID, keepers}), relief.excess-objects[i].Size
+		}
+	}
+	if len(found) == 0 && relief.excess <= 0 || err != nil {
 		return err
 	}
 	if err := s.askToDrop(ctx, nil); err != nil { // so that nothing is read in vain while there is no leader that may decide
 		return err
 	}
+	for _, i := range needed {
+		relief.offer(ctx, objects[i], holders[i].staying)
+	}
+	found = append(found, relief.wait()...)
 	for _, c := range found {
 		s.leaving.ids.Store(c.id, true)
 	}
@@ -149,16 +165,6 @@ func (s *server) shed(ctx context.Context, v *view, objects []packs.Object) erro
 	}
 	s.shedCopies.Add(float64(len(ids)))
 	return nil
-}
-
-func (s *server) findSurplus(ctx context.Context, v *view, ids []packs.ID) (found []surplus, _ error) {
-	holders, err := s.count(ctx, v, v.up, ids)
-	for i, h := range holders {
-		if keepers := v.policy.Keepers(h.staying, ids[i].Key); !h.uploading && !placement.Among(keepers, s.self()) {
-			found = append(found, surplus{ids[i], keepers})
-		}
-	}
-	return found, err
 }
 
 // proveSurplus returns the copies whose keepers have all just read theirs.

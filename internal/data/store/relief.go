@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/data/store/packs"
+)
+
+// A relief has a nearly full store move copies to roomy ones of its own region. An upload needs room on two stores, so the room
+// of one alone, as when it is new or a removal has emptied it, could otherwise never be used.
+//
+// It only makes a copy here surplus, by sending one more. That is then dropped like any other.
+type relief struct {
+	store  *server
+	view   *view
+	excess int64            // bytes that have yet to go
+	room   map[string]int64 // that each store may yet take
+
+	copies *errgroup.Group
+	mu     sync.Mutex
+	moved  []surplus
+}
+
+// newRelief moves nothing unless it is wanted.
+func newRelief(s *server, v *view, wanted bool) *relief {
+	r := &relief{store: s, view: v, room: map[string]int64{}, copies: newCopies()}
+	for _, peer := range placement.Staying(v.up) {
+		if room := placement.SpaceOf(v.statuses[peer.GetName()]).BelowRelief(); room > 0 && peer.GetRegion() == s.Region {
+			r.room[peer.GetName()] = room
+		}
+	}
+	if usage, err := s.disk.Usage(); wanted && err == nil {
+		r.excess = -placement.Space{Used: usage.Bytes, Free: usage.Free}.BelowRelief()
+	}
+	return r
+}
+
+func needsRelief(s *server, v *view) bool {
+	usage, err := s.disk.Usage()
+	return err == nil && usage.BelowReserve() < 0 && len(v.up) >= v.policy.Copies && len(newRelief(s, v, true).room) > 0
+}
+
+// offer starts to move an object, if more must go and some store's copy would do as well as the one here.
+func (r *relief) offer(ctx context.Context, o packs.Object, holders []*api.Node) {
+	if r.excess <= 0 {
+		return
+	}
+	s := r.store
+	others := slices.DeleteFunc(slices.Clone(holders), func(n *api.Node) bool { return n.GetName() == s.Name })
+	for _, peer := range s.partners(o.Key) {
+		keepers := append(slices.Clip(others), peer)
+		if r.room[peer.GetName()] < max(o.Size, 1) || placement.Among(others, peer) || r.view.policy.Adds(keepers, s.self()) {
+			continue
+		}
+		r.excess, r.room[peer.GetName()] = r.excess-o.Size, r.room[peer.GetName()]-o.Size
+		r.copies.Go(func() error {
+			if _, err := s.send(ctx, shipment{o.ID, o.Size, packs.Sparing, s.opener(o.ID, unpaced)}, peer, nil); err != nil {
+				return err
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.moved = append(r.moved, surplus{o.ID, keepers})
+			return nil
+		})
+		return
+	}
+}
+
+// wait returns the copies that have become surplus.
+func (r *relief) wait() []surplus {
+	if err := r.copies.Wait(); err != nil {
+		r.store.Log.Debug("cannot move a copy to a store with more room", "error", err)
+	}
+	return r.moved
+}
