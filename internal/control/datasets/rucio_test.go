@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/webdav"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/data/remote/remotetest"
 )
@@ -102,4 +104,29 @@ func TestJobsOverFilesOnTapeShareTheirRecalls(t *testing.T) {
 	if recalls, early := tape.Counts(); got.String() != want.String() || recalls > 3 || early > 0 || provider.Given.Load() < 2 {
 		t.Errorf("read %q by %d recalls and %d early reads, with %d tokens", got.String(), recalls, early, provider.Given.Load())
 	}
+}
+
+func TestARecallThatIsTheOnlyWorkFailsNoCheck(t *testing.T) {
+	t.Parallel()
+	g, dir := start(t, func(s *api.Settings) { s.LeaseS = 2 }), t.TempDir()
+	g.Write(dir, "run/cold.tape", []byte("cold"))
+	site := httptest.NewServer(&remotetest.Tape{Disk: &webdav.Handler{FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}, Mount: time.Hour})
+	defer site.Close()
+	g.addOrigin("tape", site.URL)
+	g.Write(g.Archive, "other/file", nil)
+	g.add("run/")
+	g.Run("submit", "--dataset", "d", "--", "cat", "{inputs}")
+	checkSays := func(want int, text string) {
+		g.Eventually(fmt.Sprintf("the check to exit %d with %q", want, text), func() bool {
+			stdout, stderr, code := g.Try("grid", "--check")
+			return code == want && strings.Contains(stdout+stderr, text)
+		})
+	}
+	checkSays(0, "recalled from tape")
+	for _, p := range g.Processes() {
+		if p.Role == "pilot" {
+			g.Kill(p.Name)
+		}
+	}
+	checkSays(1, "no pilot takes work")
 }

@@ -80,8 +80,11 @@ func (r *reconciler) live() *api.GridState {
 		state.Warnings = append(state.Warnings, held)
 	}
 	if idle := r.now - r.lastProgress; r.health.Stores.Full || idle > stuckLeases*r.lease() {
-		if cause := r.stuck(); cause != "" {
-			state.Problems = append(state.Problems, fmt.Sprintf("nothing has computed or committed for %s: %s", human(idle), cause))
+		cause, sound := r.stuck()
+		if text := fmt.Sprintf("nothing has computed or committed for %s: %s", human(idle), cause); sound {
+			state.Warnings = append(state.Warnings, text)
+		} else if cause != "" {
+			state.Problems = append(state.Problems, text)
 		}
 	}
 	return state
@@ -131,8 +134,8 @@ func (r *reconciler) recount(p *pilot) {
 	}
 }
 
-// stuck says what holds up the jobs that are due, or nothing if none is.
-func (r *reconciler) stuck() string {
+// stuck says what holds up the jobs that are due, or nothing if none is. A sound cause needs no operator.
+func (r *reconciler) stuck() (cause string, sound bool) {
 	uploading, working := 0, false
 	for _, a := range r.attempts {
 		if a.phase == api.Held_PHASE_UPLOADING {
@@ -144,21 +147,32 @@ func (r *reconciler) stuck() string {
 	}
 	switch {
 	case len(r.backlog.tasks) == 0 && len(r.attempts) == 0:
-		return ""
+		return "", false
 	case r.health.Stores.Full:
-		return "the stores are full, so no job starts; free space with `tess rm`, or add a store"
+		return "the stores are full, so no job starts; free space with `tess rm`, or add a store", false
 	case uploading > 0:
-		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading)
+		return fmt.Sprintf("%d finished jobs cannot store their outputs; check the stores", uploading), false
 	case len(r.attempts) == 0 && r.rations.held() != "":
-		return r.rations.held()
+		return r.rations.held(), false
+	case r.now < r.tapeUntil && (working || r.sites.offered()) && !r.caches.failing():
+		return "jobs wait for files that are being recalled from tape", true
 	case !working:
-		return "jobs are queued, and no pilot takes work"
+		return "jobs are queued, and no pilot takes work", false
 	case len(r.attempts) == 0 && len(r.sites.steadyLenders()) > 0 && r.sched.AwaitsSteadyPilots():
-		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.sites.steadyLenders(), ", "))
+		return fmt.Sprintf("long jobs wait for a factory at %s to start machines that are never reclaimed; check its pilots", strings.Join(r.sites.steadyLenders(), ", ")), false
 	case len(r.attempts) > 0 || r.sched.Runnable():
-		return "jobs wait for their inputs; check the origins, caches and links"
+		return "jobs wait for their inputs; check the origins, caches and links", false
 	}
-	return ""
+	return "", false
+}
+
+// offered reports whether any factory is there to start pilots.
+func (ss *sites) offered() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(ss.byName)), func(s *site) bool { return len(s.factories) > 0 })
+}
+
+func (cs *caches) failing() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(cs.byName)), func(c *cache) bool { return !c.down && len(c.failing) > 0 })
 }
 
 func human(seconds float64) string { return units.Duration(api.Duration(seconds)).Human() }

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,7 @@ type reconciler struct {
 
 	lastSweep, nextSweep float64
 	lastProgress         float64 // when a job last committed or computed, or none was due to
+	tapeUntil            float64 // until when a wait for inputs is put down to a recall from tape
 }
 
 // sweepsPerLease sets how often leases are checked.
@@ -222,6 +224,9 @@ func (r *reconciler) sweep() {
 	r.caches.sweep()
 	r.backlog.sweep()
 	nodes := r.Nodes()
+	if slices.ContainsFunc(nodes, func(n *api.NodeState) bool { return n.GetUp() && n.GetStatus().GetRecalling() > 0 }) {
+		r.tapeUntil = r.now + stuckLeases*r.lease() // the files have yet to cross a link
+	}
 	r.health.Stores = health.SurveyStores(nodes)
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		r.sched.SetKeeps(region.GetName(), placement.Keeps(nodes, region.GetName()))

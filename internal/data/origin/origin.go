@@ -63,7 +63,9 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
-	n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Problems: s.trees.trouble.problems()} })
+	n.SetStatus(func() *api.NodeStatus {
+		return &api.NodeStatus{Problems: s.trees.trouble.problems(), Recalling: uint32(s.trees.tape.Recalling())}
+	})
 	keepRoster := func(ctx context.Context) error {
 		return archive.KeepRoster(ctx, s.archive, func() time.Duration { return n.Directory().Lease() })
 	}

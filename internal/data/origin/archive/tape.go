@@ -28,6 +28,8 @@ const (
 	// Reads of files on disk wait for tapeGlance at most. A recall's own requests may take tapePatience.
 	tapeGlance, tapePatience = 5 * time.Second, 2 * time.Minute
 	tapeFailures             = 10 // polls in a row, after which a recall is given up
+	// A recall that is still under way after tapeOverdue is reported, and waited for.
+	tapeOverdue = 24 * time.Hour
 )
 
 var errNoTapeAPI = errors.New("it has no tape API")
@@ -295,6 +297,9 @@ func (t *Tape) recall(ctx context.Context, files map[string]*tapeFile) {
 	}()
 	request, err := t.stage(ctx, files)
 	for began, failures := time.Now(), 0; err == nil && len(files) > 0 && sleep(ctx, min(max(time.Since(began)/10, time.Second), tapeMemory)); {
+		if took := time.Since(began); took > tapeOverdue {
+			t.report(fmt.Errorf("%d files have yet to come, %.0f hours after they were recalled", len(files), took.Hours()))
+		}
 		if err = t.poll(ctx, request, files, finish); err == nil {
 			failures = 0
 		} else if failures++; failures < tapeFailures {
