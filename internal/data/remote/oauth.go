@@ -55,8 +55,12 @@ func readOAuth(file string) (*clientcredentials.Config, error) {
 	if err := textfile.ReadYAML(file, &client); err != nil {
 		return nil, err
 	}
-	if u, err := url.Parse(client.TokenURL); err != nil || u.Scheme != "https" || u.Host == "" || client.ID == "" || client.Secret == "" {
-		return nil, fmt.Errorf("%s must give client_id, client_secret, and a token_url that starts with https://", file)
+	if u, err := url.Parse(client.TokenURL); err != nil || u.Scheme != "https" || u.Host == "" {
+		return nil, textfile.BadKey(file, "token_url", "must be a URL that starts with https://")
+	} else if client.ID == "" {
+		return nil, textfile.BadKey(file, "client_id", "is missing")
+	} else if client.Secret == "" {
+		return nil, textfile.BadKey(file, "client_secret", "is missing")
 	}
 	config := &clientcredentials.Config{TokenURL: client.TokenURL, ClientID: client.ID, ClientSecret: client.Secret, Scopes: strings.Fields(client.Scope)}
 	if client.Audience != "" {

@@ -10,10 +10,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
@@ -30,7 +29,7 @@ func Load(path string, parseArgs func([]string) error) (*Config, error) {
 		JoinWithin: units.Duration(10 * time.Minute), StartWithin: units.Duration(6 * time.Hour),
 		Pilot: PilotConfig{Reclaimable: true, Notice: units.Duration(30 * time.Second)}}
 	l := &loader{Config: c, path: path, parseArgs: parseArgs}
-	if err := cmp.Or(textfile.ReadYAML(path, c), textfile.ReadYAML(path, &l.document)); err != nil {
+	if err := textfile.ReadYAML(path, c); err != nil {
 		return nil, err
 	}
 	var err error
@@ -49,25 +48,20 @@ type loader struct {
 	*Config
 	path, base string
 	parseArgs  func([]string) error
-	document   yaml.Node
 	problems   []error
 }
 
-// need notes a problem with a dotted key, at its line or else that of the section in which it is missing.
+// need notes a problem with a dotted key.
 func (l *loader) need(ok bool, key, format string, args ...any) {
-	if ok {
-		return
+	if !ok {
+		l.problems = append(l.problems, textfile.BadKey(l.path, key, fmt.Sprintf(format, args...)))
 	}
-	section := l.document.Content[0]
-	at := section.Line
-	for word := range strings.SplitSeq(key, ".") {
-		for pair := range slices.Chunk(section.Content, 2) {
-			if len(pair) == 2 && pair[0].Value == word {
-				at, section = pair[0].Line, pair[1]
-			}
-		}
-	}
-	l.problems = append(l.problems, fmt.Errorf("%s: line %d: %s %s", l.path, at, key, fmt.Sprintf(format, args...)))
+}
+
+func hasPort(address string) bool {
+	_, port, _ := net.SplitHostPort(address)
+	_, err := strconv.ParseUint(port, 10, 16)
+	return err == nil
 }
 
 func (l *loader) resolve(key, path string) string {
@@ -89,12 +83,12 @@ func (l *loader) factory() {
 	l.need(l.Timeout > 0, "timeout", "must be more than 0")
 	l.need(l.JoinWithin > 0, "join_within", "must be more than 0")
 	l.need(l.StartWithin > 0, "start_within", "must be more than 0")
-	_, _, err := net.SplitHostPort(l.Metrics)
-	l.need(err == nil || l.Metrics == "", "metrics", "must be an address like 127.0.0.1:7446")
+	l.need(hasPort(l.Metrics) || l.Metrics == "", "metrics", "must be an address like 127.0.0.1:7446")
 
 	if file, ok := strings.CutPrefix(l.Join, "@"); ok {
 		l.Join = "@" + l.resolve("join", file)
 	}
+	var err error
 	l.invitation, err = auth.ReadInvitation(l.Join)
 	l.need(err == nil, "join", `must be the site's token, or its file after an @ as in "@site.token": %v`, err)
 	if err != nil {

@@ -1,16 +1,17 @@
 package factory
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"net/url"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
 
 	"example.org/tess/internal/site/factory/backend"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 // site checks the back end and its section.
@@ -34,12 +35,13 @@ func (l *loader) site() {
 	l.need(known, "backend", "must be local, slurm, htcondor, kubernetes, ec2 or commands, which has presets for PBS and LSF")
 }
 
-// file checks a key that may name a file on this machine.
-func (l *loader) file(key string, path *string) {
+// secret checks a key that may name a file on this machine, which holds so many words.
+func (l *loader) secret(key string, path *string, what string, words ...int) {
 	if *path != "" {
 		*path = l.resolve(key, *path)
-		_, err := os.ReadFile(*path)
+		text, err := textfile.Read(*path)
 		l.need(err == nil, key, "cannot be read: %v", err)
+		l.need(err != nil || slices.Contains(words, len(bytes.Fields(text))), key, "must hold %s, and nothing else", what)
 	}
 }
 
@@ -59,6 +61,12 @@ func (l *loader) local() {
 func (l *loader) slurm() {
 	l.Slurm = cmp.Or(l.Slurm, &backend.SlurmConfig{})
 	l.need(l.Slurm.MinTime <= l.Pilot.Time, "slurm.min_time", "is longer than pilot.time")
+	for _, option := range l.Slurm.Options {
+		// sbatch takes any unique start of an option's name.
+		multiplies := matches(`-a.*|--ar(r|ra|ray)?(=.*)?`, option) || l.wholeNodes() && matches(`-N.*|--nodes(=.*)?`, option)
+		l.need(!multiplies, "slurm.options", "cannot have %s, with which there would be more pilots than the factory counts against its limits", option)
+		l.need(!matches(`--[\w-]+\s.*`, option), "slurm.options", "has %q: write it with =, or as two items", option)
+	}
 	if least := l.Slurm.Nodes.Least; least > 1 && l.Pilot.Cores > 0 {
 		allowed := min(l.limit(), most(l.MaxPending), policy{ledger: &ledger{}, cfg: l.Config}.affordable())
 		l.need(allowed <= 0 || allowed >= least, "slurm.nodes", "needs %d pilots, one for each node, but the limits allow %d", least, allowed)
@@ -69,9 +77,9 @@ func (l *loader) htcondor() {
 	l.HTCondor = cmp.Or(l.HTCondor, &backend.HTCondorConfig{})
 	l.Pilot.Program = cmp.Or(l.Pilot.Program, autoProgram)
 	h := l.HTCondor
-	l.need(matches(`|[\w.-]+(:\d+)?`, h.CE), "htcondor.ce", "must be HOST or HOST:PORT")
+	l.need(matches(`[\w.-]*`, h.CE) || matches(`[\w.-]+:\d+`, h.CE) && hasPort(h.CE), "htcondor.ce", "must be HOST or HOST:PORT")
 	l.need(h.TokenFile == "" || h.CE != "", "htcondor.token_file", "is for a compute entrypoint, and ce names none")
-	l.file("htcondor.token_file", &h.TokenFile)
+	l.secret("htcondor.token_file", &h.TokenFile, "a token", 1)
 	for _, line := range h.Submit {
 		l.need(matches(`\s*\+?[\w.]+\s*=(.*[^\\\s])? *`, line), "htcondor.submit", "has %q, which is not one line of the form KEY = VALUE", line)
 	}
@@ -85,7 +93,7 @@ func (l *loader) kubernetes() {
 	l.need(matches(`[a-z0-9-]{1,63}`, k.Namespace), "kubernetes.namespace", "must name a namespace")
 	l.need(k.Image != "", "kubernetes.image", "is missing")
 	l.need(k.TokenFile != "", "kubernetes.token_file", "must name a file with a service account's token")
-	l.file("kubernetes.token_file", &k.TokenFile)
+	l.secret("kubernetes.token_file", &k.TokenFile, "a token", 1)
 	if k.CAFile != "" {
 		k.CAFile = l.resolve("kubernetes.ca_file", k.CAFile)
 	}
@@ -93,6 +101,11 @@ func (l *loader) kubernetes() {
 	l.need(err == nil, "kubernetes.ca_file", "is no good: %v", err)
 	_, err = json.Marshal([]any{k.Pod, k.Container})
 	l.need(err == nil, "kubernetes", "has a pod or container that is not JSON; quote keys that are numbers: %v", err)
+	for _, part := range []string{"metadata", "spec"} {
+		value, given := k.Pod[part]
+		_, merges := value.(map[string]any)
+		l.need(merges || !given, "kubernetes.pod."+part, "must have keys under it, since anything else would replace the factory's own")
+	}
 	l.need(l.Pilot.Memory > 0, "pilot.memory", "must say what to request for a pod, which would otherwise lend its whole node's")
 	l.need(l.Pilot.Disk > 0, "pilot.disk", "must say what to request for a pod, which would otherwise lend its whole node's")
 	l.Pilot.Program = cmp.Or(l.Pilot.Program, autoProgram)
@@ -102,7 +115,8 @@ func (l *loader) ec2() {
 	l.EC2 = cmp.Or(l.EC2, &backend.EC2Config{})
 	e, p := l.EC2, &l.Pilot
 	l.need(l.MaxCores != nil, "max_cores", "must cap a cloud site")
-	l.need(e.Region != "", "ec2.region", "is missing")
+	l.need(matches(`[\w-]+`, e.Region), "ec2.region", "must name one, like eu-west-1")
+	l.need(matches(`|https?://\S+`, e.Endpoint), "ec2.endpoint", "must be a URL")
 	l.need((e.InstanceType == "") != (len(e.InstanceTypes) == 0), "ec2.instance_type", "or instance_types is needed, and not both")
 	l.need(e.Subnet == "" || len(e.Subnets) == 0, "ec2.subnet", "and subnets cannot both be given")
 	l.need(!slices.Contains(slices.Concat(e.InstanceTypes, e.Subnets), ""), "ec2", "has an empty name in instance_types or subnets")
@@ -115,7 +129,7 @@ func (l *loader) ec2() {
 	l.need(e.Credentials != "", "ec2.credentials", "must be a file with an access key and a secret key, or sdk to search the SDK's usual places")
 	l.need(p.TokenFile != "", "pilot.token_file", "must name a file on the instance that holds the site's token, since jobs can read an instance's user data")
 	if e.Credentials != "sdk" {
-		e.Credentials = l.resolve("ec2.credentials", e.Credentials)
+		l.secret("ec2.credentials", &e.Credentials, "an access key, a secret key and perhaps a session token", 2, 3)
 	}
 	p.Program = cmp.Or(p.Program, "tess")
 }

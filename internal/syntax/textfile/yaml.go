@@ -7,6 +7,7 @@ import (
 	"io"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
@@ -23,6 +24,24 @@ func ReadYAML(path string, v any) error {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
+}
+
+// BadKey words what is wrong with a dotted key of a YAML file that has been read, at its line or else that of the section in which it is missing.
+func BadKey(path, key, problem string) error {
+	section := new(yaml.Node)
+	if ReadYAML(path, section) != nil {
+		return fmt.Errorf("%s: %s %s", path, key, problem)
+	}
+	section = section.Content[0]
+	at := section.Line
+	for word := range strings.SplitSeq(key, ".") {
+		for pair := range slices.Chunk(section.Content, 2) {
+			if len(pair) == 2 && pair[0].Value == word {
+				at, section = pair[0].Line, pair[1]
+			}
+		}
+	}
+	return fmt.Errorf("%s: line %d: %s %s", path, at, key, problem)
 }
 
 // DecodeYAML decodes one document into v, and refuses keys that v lacks or that repeat.

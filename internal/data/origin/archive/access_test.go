@@ -175,7 +175,7 @@ func TestBadAccessIsRefusedAtOnce(t *testing.T) {
 		"must hold a proxy":         {Location: "https://example.com", Access: remote.Access{Cert: dir + "/junk"}},
 		"holds no PEM certificate":  {Location: "https://example.com", Access: remote.Access{CA: dir}},
 		"line 2":                    {Location: "https://example.com", Access: remote.Access{OAuth: dir + "/misspelt"}},
-		"starts with https://":      {Location: "https://example.com", Access: remote.Access{OAuth: provider.Client(t, "http://example.com/token")}},
+		"line 1: token_url must":    {Location: "https://example.com", Access: remote.Access{OAuth: provider.Client(t, "http://example.com/token")}},
 		"not both":                  {Location: "https://example.com", Access: remote.Access{OAuth: client, Credentials: dir + "/junk"}},
 		"tokens go only to":         {Location: "http://example.com", Access: remote.Access{OAuth: client}},
 		"shown only to an https://": {Location: "http://example.com", Access: remote.Access{Cert: dir + "/junk"}},

@@ -44,6 +44,7 @@ func TestBadSettingsAreRefusedAtOnce(t *testing.T) {
 		"url: https://example.com\nres: A":                             "line 2",
 		"url: https://example.com":                                     "rse must",
 		"url: https://example.com\nrse: A":                             "prefix must",
+		"url: https://example.com\nauth_url: nope":                     "line 2: auth_url must",
 		"url: https://example.com\nrse: A\nprefix: /":                  "needed to log in",
 		"url: https://example.com\nrse: A\nprefix: /\ncredentials: no": "no such file",
 	} {

@@ -65,12 +65,14 @@ func Open(file string, of archive.Config) (*Catalogue, error) {
 	c.AuthURL = cmp.Or(c.AuthURL, c.URL)
 	base, err := url.Parse(c.URL)
 	switch {
-	case err != nil || base.Scheme != "https" || base.Host == "" || !strings.HasPrefix(c.AuthURL, "https://"):
-		err = errors.New("url, and auth_url if it is given, must start with https://")
+	case err != nil || base.Scheme != "https" || base.Host == "":
+		return nil, textfile.BadKey(file, "url", "must start with https://")
+	case !strings.HasPrefix(c.AuthURL, "https://"):
+		return nil, textfile.BadKey(file, "auth_url", "must start with https://")
 	case c.RSE == "":
-		err = errors.New("rse must name the storage element that this archive is")
+		return nil, textfile.BadKey(file, "rse", "must name the storage element that this archive is")
 	case !path.IsAbs(c.Prefix):
-		err = errors.New("prefix must be the part of a replica's path that leads to the archive's root, such as /pnfs/site/rucio")
+		return nil, textfile.BadKey(file, "prefix", "must be the part of a replica's path that leads to the archive's root, such as /pnfs/site/rucio")
 	case c.Credentials+c.OAuth+c.Cert == "":
 		err = errors.New("one of cert, oauth and credentials is needed to log in")
 	default:
