@@ -1,4 +1,4 @@
-# Prometheus rules for every check of `tess grid --check`. Scrape /metrics on all matchmakers.
+# Prometheus rules for every check of `tess grid --check`, and for backups and factories. See docs/monitoring.md.
 groups:
   - name: tess
     rules:
@@ -110,3 +110,22 @@ groups:
           action: >-
             `tess status --all-users` gives the cause, such as a destination that is down or full, or an expired
             credential. Nothing is lost, but outputs that were to leave the stores stay there.
+      - alert: TessBackupOld
+        # Looking back keeps it firing through an election.
+        expr: time() - max(max_over_time(tess_backup_timestamp_seconds[10m])) > 48 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No backup has been saved for two days, or ever.
+          action: >-
+            Run `tess admin backup FILE` daily, and keep the file away from the matchmakers. With none, losing their
+            disks loses the queue. An old one is enough only while the stores have the log.
+      - alert: TessFactorySilent
+        # A factory that has been retired is forgotten after a day.
+        expr: time() - max by (site, factory) (max_over_time(tess_factory_cycle_timestamp_seconds[1d])) > 15 * 60
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A factory has stopped, hangs, or cannot be scraped.
+          action: >-
+            Start it again, or ask the site's admin to. Its pilots work on, but no new ones start there.

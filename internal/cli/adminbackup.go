@@ -58,9 +58,19 @@ func downloadBackup(cmd *cobra.Command, c *client.Client, path string) error {
 			return err
 		}
 		err := saveBackup(cmd, path, func(w io.Writer) error { return matchmaker.Download(cmd.Context(), c, w) })
+		if err == nil {
+			noteBackup(cmd, c)
+		}
 		if connect.CodeOf(err) != connect.CodeUnavailable || tries == 5 || dial.Pause(cmd.Context(), tries, time.Second) != nil {
 			return err
 		}
+	}
+}
+
+// noteBackup fails nothing, since the backup is good either way.
+func noteBackup(cmd *cobra.Command, c *client.Client) {
+	if _, err := c.Admin.NoteBackup(cmd.Context(), new(api.NoteBackupRequest)); err != nil && connect.CodeOf(err) != connect.CodeUnimplemented {
+		note(cmd, "The matchmakers could not be told of it, so they may report that a backup is overdue: %v", err)
 	}
 }
 

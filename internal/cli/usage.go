@@ -28,7 +28,8 @@ func newUsageCommand() *cobra.Command {
 		Long: `Show how lent time was used, in core-hours, or whose jobs ran on a host.
 
 Time is useful if its work was committed or saved, and lost if it was not. A site's
-idle time is what its pilots offered and no job took. Usage is kept by UTC day, counts
+idle time is what its pilots offered and no job took. CPU is the processor time that
+programs used, in useful and lost time alike. Usage is kept by UTC day, counts
 an attempt when it ends, and stays after its task is removed. Who ran on a host is kept for a year.
 
 A TIME is 2027-01-05, '2027-01-05 14:30' or RFC 3339, in UTC unless it says otherwise,
@@ -94,11 +95,11 @@ func (o *usageOptions) printUsage(cmd *cobra.Command, c *client.Client) error {
 	out := newTable(cmd.OutOrStdout())
 	switch o.by {
 	case "site":
-		out.row("SITE", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "IDLE", "LENT")
+		out.row("SITE", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "IDLE", "LENT", "CPU")
 	case "user":
-		out.row("USER", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "STORED")
+		out.row("USER", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "STORED", "CPU")
 	default:
-		out.row("GROUP", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED")
+		out.row("GROUP", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "CPU")
 	}
 	for _, r := range resp.GetRows() {
 		cells := []any{cmp.Or(r.GetName(), "(none)"), hours(r.GetUsefulS()), hours(r.GetLostS()), r.GetAttempts(), r.GetCommitted()}
@@ -108,7 +109,7 @@ func (o *usageOptions) printUsage(cmd *cobra.Command, c *client.Client) error {
 		case "user":
 			cells = append(cells, humanBytes(r.GetStoredBytes()))
 		}
-		out.row(cells...)
+		out.row(append(cells, hours(r.GetCpuS()))...)
 	}
 	note(cmd, "Times are in core-hours.")
 	return out.flush()

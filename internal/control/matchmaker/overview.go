@@ -27,6 +27,7 @@ type overview struct {
 	auditor *auditor
 	members *registry.Service
 	tail    *logtail.Service
+	logged  machines
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
 	// stranded says why the origins that are down or draining cannot be done without, if so.
@@ -107,36 +108,19 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	return state, append(findProblems(state, found, time.Now()), tailProblems(o.tail)...), nil
 }
 
-func leaderDesc() *prometheus.Desc {
-	return prometheus.NewDesc("tess_matchmaker_leader", "1 on the leading matchmaker.", nil, nil)
-}
-
-func problemsDesc() *prometheus.Desc {
-	return prometheus.NewDesc("tess_grid_problems", "Problems that `tess grid --check` reports, by check. The leader exports it.", []string{"check"}, nil)
-}
-
-// Describe implements prometheus.Collector.
-func (o *overview) Describe(descs chan<- *prometheus.Desc) {
-	descs <- leaderDesc()
-	descs <- problemsDesc()
-	descs <- slowDesc()
-}
+// Describe implements prometheus.Collector. It names nothing, since the labels come and go.
+func (*overview) Describe(chan<- *prometheus.Desc) {}
 
 // Collect implements prometheus.Collector.
 func (o *overview) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
 	defer cancel()
-	leading := 0.0
-	if state, problems, err := o.inspect(ctx, reading{}); err == nil {
-		leading = 1
-		collectSlow(state, metrics)
-		counts := map[check]float64{}
-		for _, p := range problems {
-			counts[p.check]++
-		}
-		for _, c := range checks() {
-			metrics <- prometheus.MustNewConstMetric(problemsDesc(), prometheus.GaugeValue, counts[c], string(c))
-		}
+	s := scrape(metrics)
+	state, problems, err := o.inspect(ctx, reading{})
+	if s.flag("matchmaker_leader", "1 on the leading matchmaker.", err == nil, nil); err != nil {
+		return
 	}
-	metrics <- prometheus.MustNewConstMetric(leaderDesc(), prometheus.GaugeValue, leading)
+	s.grid(state, problems)
+	s.queue(o.logged.queue.Depth())
+	s.gauge("backup_timestamp_seconds", "When `tess admin backup` last saved one, or 0.", float64(o.logged.registry.State().GetBackedUpMs())/1000, nil)
 }

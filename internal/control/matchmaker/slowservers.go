@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"example.org/tess/api"
 )
 
@@ -63,14 +61,4 @@ func slowWarnings(state *api.GridState) (warnings []string) {
 		warnings = append(warnings, fmt.Sprintf("%s %s is far slower than its peers, so these go around it: %s", s.GetRole().Word(), s.GetName(), strings.Join(who, ", ")))
 	}
 	return warnings
-}
-
-func slowDesc() *prometheus.Desc {
-	return prometheus.NewDesc("tess_grid_slow_server", "Servers and pilots that go around a server, as far slower than its peers. The leader exports it.", []string{"server"}, nil)
-}
-
-func collectSlow(state *api.GridState, metrics chan<- prometheus.Metric) {
-	for _, s := range slowServers(state) {
-		metrics <- prometheus.MustNewConstMetric(slowDesc(), prometheus.GaugeValue, float64(len(s.servers))+float64(s.pilots), s.GetName())
-	}
 }

@@ -39,6 +39,7 @@ func (q *Queue) enter(t *task) {
 	q.uploadReaders.add(t.ID, t.uploads)
 	q.waiters.add(t.ID, t.progress.GetAwaits())
 	q.countAwaiting(t, t.progress.awaiting())
+	q.depth.replace(&t.depth, t.progress.depth())
 }
 
 // leave undoes enter.
@@ -46,6 +47,7 @@ func (q *Queue) leave(t *task) {
 	delete(q.open, t.ID)
 	delete(q.trees, t.ID)
 	t.owner.tasks--
+	q.depth.replace(&t.depth, Depth{})
 	q.outputReaders.drop(t.ID, t.sources)
 	q.uploadReaders.drop(t.ID, t.uploads)
 	q.dropWaiter(t)

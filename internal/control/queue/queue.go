@@ -37,6 +37,7 @@ type Queue struct {
 	waiters  index[uint64]    // by the tasks that they await
 	unended  uint64           // jobs of all users
 	awaiting uint64           // of those, the ones that wait for other tasks
+	depth    Depth
 	feed     feed
 
 	groupQuotas *GroupQuotas // nil until what groups store is counted
@@ -179,7 +180,7 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.counters, q.open, q.spenders, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[spenderID]*spender{}, 0
-	q.trees, q.waiters = map[uint64]*task{}, index[uint64]{}
+	q.trees, q.waiters, q.depth = map[uint64]*task{}, index[uint64]{}, Depth{}
 	q.outputReaders, q.uploadReaders, q.awaiting = index[uint64]{}, index[string]{}, 0
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err

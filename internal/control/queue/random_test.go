@@ -299,6 +299,7 @@ func (w *world) check(t *rapid.T) {
 		}
 	}
 	var unended uint64
+	var depth Depth
 	waiting, live, owed := map[jobID]bool{}, map[string]bool{}, map[string]int64{}
 	for task := range w.spans {
 		v, err := Read(m.db, task)
@@ -334,9 +335,13 @@ func (w *world) check(t *rapid.T) {
 			t.Fatalf("task %d counts %v, and its jobs are %v", task, got, want)
 		}
 		unended += uint64(p.unended())
+		depth.replace(new(Depth), p.depth())
 		if p.GetRetryOf() == 0 {
 			w.checkChain(t, task)
 		}
+	}
+	if counted, _ := m.q.Depth(); counted != depth {
+		t.Fatalf("the disk has %+v, and the running count is %+v", depth, counted)
 	}
 	if !maps.Equal(waiting, w.waiting) || !maps.Equal(live, w.live) || unended != m.q.Unended() {
 		t.Fatalf("the disk has waiting %v, live %v and %d unended; the feed %v, %v and %d", waiting, live, unended, w.waiting, w.live, m.q.Unended())

@@ -45,6 +45,7 @@ type task struct {
 	sources  []uint64
 	uploads  []string // that it reads as datasets
 	awaiting uint32   // its part of Queue.awaiting
+	depth    Depth    // likewise
 	tree     bool
 	hardTime bool
 	dirty    []uint32 // pages of states that the current command has changed
@@ -193,6 +194,7 @@ func (s *step) save(t *task) {
 	t.dirty, t.touched = nil, false
 	p := t.progress
 	s.countAwaiting(t, p.awaiting())
+	s.depth.replace(&t.depth, p.depth())
 	if p.unended() == 0 {
 		p.EndedMs, p.Hold = max(s.now, p.GetSubmittedMs(), p.GetFirstStartMs()), ""
 		s.Delete(openKeys().U64(t.ID))

@@ -77,6 +77,7 @@ func (a *Account) add(other *Account) {
 	a.UsefulS += other.GetUsefulS()
 	a.LostS += other.GetLostS()
 	a.LentS += other.GetLentS()
+	a.CpuS += other.GetCpuS()
 	a.Attempts += other.GetAttempts()
 	a.Committed += other.GetCommitted()
 }
@@ -98,6 +99,10 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	}
 	cores := float64(max(run.GetResources().GetCores(), 1))
 	spent.UsefulS, spent.LostS = float64(useful*cores), float64((wall-useful)*cores) // the conversions forbid fused arithmetic, which differs by CPU
+	// No member of release 0.6, which counts none, can have records of this format. The sums are kept for good, so nonsense stays out.
+	if cpu := a.GetUsage().GetCpuS(); s.counters.GetVersion() >= formatPast06 && cpu > 0 && cpu < yearS*cores {
+		spent.CpuS = cpu
+	}
 	s.book(t, a, spent)
 	s.fileVisit(t.User, a)
 }
@@ -108,10 +113,12 @@ func (s *step) book(t *task, a *api.Attempt, spent *Account) {
 	s.today(s.spender(ByGroup, t.Group)).add(spent)
 }
 
+// yearS is longer than any attempt runs.
+const yearS = 365 * 24 * 3600
+
 // wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.
 func wallSeconds(a *api.Attempt) float64 {
-	const year = 365 * 24 * 3600
-	if reported := a.GetUsage().GetWallS(); reported > 0 && reported < year {
+	if reported := a.GetUsage().GetWallS(); reported > 0 && reported < yearS {
 		return reported
 	}
 	return float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
@@ -160,7 +167,7 @@ func (s Sums) Rows() (rows []*api.UsageRow) {
 		a := s[name]
 		rows = append(rows, &api.UsageRow{
 			Name: name, UsefulS: a.GetUsefulS(), LostS: a.GetLostS(), IdleS: max(a.GetLentS()-a.GetUsefulS()-a.GetLostS(), 0),
-			Attempts: a.GetAttempts(), Committed: a.GetCommitted(), StoredBytes: a.GetStoredBytes(),
+			Attempts: a.GetAttempts(), Committed: a.GetCommitted(), StoredBytes: a.GetStoredBytes(), CpuS: a.GetCpuS(),
 		})
 	}
 	return rows
