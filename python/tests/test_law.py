@@ -40,6 +40,20 @@ class Count(TessWorkflow, law.LocalWorkflow):
         assert self.branch != self.broken, "no muons"
         self.output()["notes"].child("job.json", type="f").dump(os.environ["TESS_TASK"])
 
+class Size(Count):
+    def requires(self):
+        return []
+    def output(self):
+        return law.LocalFileTarget(f"$STORE/{type(self).__name__}{self.branch}.json")
+    def run(self):
+        self.output().dump(sum(uproot.open({file: "Events"}).num_entries for file in self.tess_files))
+
+class Twice(Size):
+    def requires(self):
+        return {"size": Size.req(self)}
+    def run(self):
+        self.output().dump(2 * self.input()["size"].load())
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -80,3 +94,12 @@ def test_a_branch_that_differs_in_its_job_fails(law_run, tmp_path, env, cause):
     done = law_run("tasks.Count", "--workflow=tess", "--offset=1", "--branches=2", **env)
     assert done.returncode != 0 and "differs in a job" in done.stderr and cause in done.stderr, done.stderr
     assert not (tmp_path / "store/out").exists()
+
+
+def test_a_required_branch_runs_on_the_grid_and_never_without_its_files(law_run, tmp_path):
+    done = law_run("tasks.Size", "--workflow=local", "--offset=0")
+    assert done.returncode != 0 and "--workflow tess" in done.stderr, done.stderr
+    done = law_run("tasks.Twice", "--workflow=tess", "--offset=0", "--branches=1,2")
+    assert done.returncode == 0, done.stderr
+    made = {path.stem: json.loads(path.read_text()) for path in (tmp_path / "store").iterdir()}
+    assert made == {"Size1": 2500, "Size2": 300, "Twice1": 5000, "Twice2": 600}

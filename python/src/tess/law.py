@@ -104,9 +104,16 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
         return [branch for branch in self.task.get_branch_tasks().values() if not branch.complete()]
 
     def requires(self) -> Any:
-        """Add what the branches require, since no job can run it."""
-        required = super().requires()
-        required["tess_branches"] = [branch.requires() for branch in self._incomplete()]
+        """Add what the branches require, since no job can run it. A branch would run at home, so ask its workflow."""
+        required, others, wanted = super().requires(), [], dict[Any, set[int]]()
+        for task in law.util.flatten([branch.requires() for branch in self._incomplete()]):
+            if isinstance(task, TessWorkflow) and task.is_branch() and task.effective_workflow == self.workflow_type:
+                wanted.setdefault(task.req_workflow(), set()).add(task.branch)
+            else:
+                others.append(task)
+        required["tess_branches"] = others + [
+            flow.req_workflow(branches=tuple(sorted(wanted[flow]))) for flow in wanted
+        ]
         return required
 
     def run(self) -> None:
@@ -138,8 +145,14 @@ class TessWorkflow(law.BaseWorkflow):  # type: ignore[misc]
     workflow_proxy_cls = _Proxy
     exclude_index = True
 
-    tess_files: Sequence[Path] = ()
-    """In a job, a local path for each of `tess_inputs()`."""
+    @functools.cached_property
+    def tess_files(self) -> Sequence[Path]:
+        """In a job, a local path for each of `tess_inputs()`."""
+        if self.is_branch() and self.tess_inputs():
+            raise UsageError(
+                "only a job has tess_files: run the branch with --workflow tess and --branches, not --branch"
+            )
+        return ()
 
     def tess_options(self) -> dict[str, Any]:
         """Return the arguments of tess.Executor, such as `software`, `memory`, `send` and `env`."""
