@@ -197,4 +197,7 @@ func TestAFriendThatDoesNotFitFailsByName(t *testing.T) {
 	ranges := s.submit("--dataset events --friend f=short --entries Events --stream", "echo", "{input}", "{f}", "{first}", "{last}")
 	s.fails("short/a.root cannot be the friend of events/a.root", "wait "+whole)
 	s.fails("short/a.root cannot be the friend of events/a.root", "wait "+ranges)
+	sampled := s.submit("--dataset events --entries Events --sample 50%", "sh", "-c", "echo {first} {last}", "{input}")
+	s.Run("wait", sampled)
+	s.fails("ran only a sample", "submit --dataset events --friend f=task:"+sampled+":stdout -- cat {input} {f}")
 }

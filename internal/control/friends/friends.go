@@ -10,6 +10,9 @@ import (
 	"example.org/tess/api"
 )
 
+// separators may begin the ending of a friend's name.
+const separators = "._-"
+
 // A Candidate is a file that may be an input's friend.
 type Candidate struct {
 	File *api.File
@@ -27,6 +30,8 @@ type Set struct {
 	doubt string
 	named bool
 	known func(path string) bool
+
+	compared map[[2]string]int // counts pairs, by the folders of input and friend
 }
 
 // A key is a way to a candidate. It has one of these.
@@ -70,7 +75,7 @@ func Outputs(outputs []*Candidate) *Set {
 // Named pairs files by their paths below the folder that they are all in, which an input's path must end with.
 // They may have an ending in common, such as _scores.root, where the inputs have an extension. known tells the paths of the archive.
 func Named(files []*Candidate, known func(path string) bool) *Set {
-	s := &Set{byKey: map[key][]*Candidate{}, named: true, known: known}
+	s := &Set{byKey: map[key][]*Candidate{}, named: true, known: known, compared: map[[2]string]int{}}
 	top, ending := path.Split(files[0].File.GetPath())
 	for _, c := range files {
 		for !strings.HasPrefix(c.File.GetPath(), top) {
@@ -85,7 +90,7 @@ func Named(files []*Candidate, known func(path string) bool) *Set {
 		s.add(key{name: name}, c)
 		for i := range ending {
 			// A number may be all that tells the friend of a_2.root from that of a.root.
-			if tail := ending[i:]; strings.ContainsAny(tail[:1], "._-") && !strings.ContainsAny(tail[1:min(2, len(tail))], "0123456789") {
+			if tail := ending[i:]; strings.ContainsAny(tail[:1], separators) && !strings.ContainsAny(tail[1:min(2, len(tail))], "0123456789") {
 				s.add(key{stem: strings.TrimSuffix(name, tail)}, c)
 			}
 		}
@@ -123,7 +128,7 @@ func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error)
 			return nil, fmt.Errorf("%s would pair with both %s and %s, so one of them has no friend of its own", fit[0].File.Shown(), fit[0].pairedWith.Shown(), input.Shown())
 		}
 		if rival := s.rival(input, fit[0].File); rival != "" {
-			return nil, fmt.Errorf("%s has no friend: by its folder, %s is that of %s", input.Shown(), fit[0].File.Shown(), rival)
+			return nil, fmt.Errorf("%s has no friend: by its path, %s is that of %s", input.Shown(), fit[0].File.Shown(), rival)
 		}
 		fit[0].pairedWith = input
 		return fit[0].File, nil
@@ -140,15 +145,42 @@ func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error)
 // rival returns a file of the archive whose path is more like a friend's than the input's is. Where all friends are
 // in scores/ttbar, that keeps them from data/wjets, whose files may have the same names and entries as those of data/ttbar.
 func (s *Set) rival(input, friend *api.File) string {
-	ours, theirs := strings.Split(input.GetPath(), "/"), strings.Split(friend.GetPath(), "/")
-	for i, k := len(ours)-2, len(theirs)-2; s.named && i >= 0 && k >= 0; i, k = i-1, k-1 {
-		other := slices.Clone(ours)
-		other[i] = theirs[k]
-		if name := path.Join(other...); ours[i] != theirs[k] && (name != friend.GetPath() || friend.GetObject() != "") && s.known(name) {
+	if !s.named {
+		return ""
+	}
+	// Folders at other depths take many lookups, and what they show holds for a whole folder, so its first inputs stand for it.
+	const thorough = 32
+	folders := [2]string{path.Dir(input.GetPath()), path.Dir(friend.GetPath())}
+	s.compared[folders]++
+	for _, name := range nearer(input.GetPath(), friend.GetPath(), s.compared[folders] <= thorough) {
+		if (name != friend.GetPath() || friend.GetObject() != "") && s.known(name) {
 			return name
 		}
 	}
 	return ""
+}
+
+// nearer lists the paths that an input's becomes with one of a friend's folders, or with more of its name.
+func nearer(input, friend string, anyDepth bool) (paths []string) {
+	ours, theirs := strings.Split(input, "/"), strings.Split(friend, "/")
+	for i, own := range ours[:len(ours)-1] {
+		for k, folder := range theirs[:len(theirs)-1] {
+			level := len(ours)-i == len(theirs)-k
+			amongFriends := slices.Equal(ours[:i], theirs[:k]) // as is an earlier version of them
+			if level && own != folder || anyDepth && !amongFriends && !slices.Contains(theirs, own) && !slices.Contains(ours, folder) {
+				paths = append(paths, path.Join(slices.Concat(ours[:i], []string{folder}, ours[i+1:])...))
+			}
+		}
+	}
+	extension := path.Ext(input)
+	stem := strings.TrimSuffix(input, extension)
+	ending := strings.TrimPrefix(path.Base(friend), path.Base(stem))
+	for i := 1; i < len(ending); i++ {
+		if strings.ContainsAny(ending[i:i+1], separators) {
+			paths = append(paths, stem+ending[:i]+extension)
+		}
+	}
+	return paths
 }
 
 func differ(a, b map[string]string) bool {

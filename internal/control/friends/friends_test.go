@@ -39,7 +39,7 @@ func TestLayoutsOfFriends(t *testing.T) {
 
 func TestWhicheverFriendsAreMissingNoneIsTakenForAnother(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		layout := rapid.SampledFrom([]string{"nn/%s/%d/f%d.root", "user/ada/nn/%s/%d/f%d_nn.root"}).Draw(t, "layout")
+		layout := rapid.SampledFrom([]string{"nn/%s/%d/f%d.root", "user/ada/nn/%s/%d/f%d_nn.root", "nn/%s/%d/v2/f%d.npy", "nn/%[2]d/%[1]s/f%[3]d.root"}).Draw(t, "layout")
 		var archive, own []string
 		for i := range 12 {
 			parts := []any{[]string{"tt", "wj", "zj"}[i/4], 2017 + i/2%2, i % 2}
@@ -48,10 +48,29 @@ func TestWhicheverFriendsAreMissingNoneIsTakenForAnother(t *testing.T) {
 		there := rapid.SliceOfNDistinct(rapid.SampledFrom(own), 1, 12, rapid.ID).Draw(t, "friends")
 		i := rapid.IntRange(0, 11).Draw(t, "input")
 		got, err := named(archive, there...).Pair(&api.File{Id: uint64(i), Path: archive[i]}, nil)
-		if slices.Contains(there, own[i]) != (err == nil) || err == nil && got.GetPath() != own[i] {
+		sure := !strings.ContainsAny(layout, "v[") // the others pair only where all friends are in one folder
+		if sure && slices.Contains(there, own[i]) != (err == nil) || err == nil && got.GetPath() != own[i] {
 			t.Fatalf("%s gets %q, %v", archive[i], got.GetPath(), err)
 		}
 	})
+}
+
+func TestAFriendThatFitsAnotherFileBetterIsNotTaken(t *testing.T) {
+	for _, c := range []struct{ owner, other, friend string }{
+		{"mc/tt/NANO/0000/a.root", "mc/wj/NANO/0000/a.root", "nn/tt/a.root"},
+		{"mc/tt/a.root", "mc/wj/a.root", "nn/tt/v2/a.npy"},
+		{"mc/a_up.root", "mc/a.root", "nn/a_up.npy"},
+		{"mc/a-ext.root", "mc/a.root", "nn/a-ext_scores.root"},
+		{"mc/a_up.root", "mc/a.root", "mc/a_up.npy"},
+	} {
+		archive := []string{c.owner, c.other, "nn/tt/a.root"} // with friends of an earlier version
+		for _, input := range archive[:2] {
+			_, err := named(archive, c.friend).Pair(&api.File{Id: 1, Path: input}, nil)
+			if (err == nil) != (input == c.owner) || err != nil && !strings.Contains(err.Error(), c.owner) {
+				t.Errorf("%s for %s: %v", c.friend, input, err)
+			}
+		}
+	}
 }
 
 func TestTwoInputsNeverShareAFriend(t *testing.T) {

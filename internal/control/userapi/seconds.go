@@ -169,6 +169,8 @@ func trace(r pebble.Reader, job *queue.Job, c *friends.Candidate) (err error) {
 	switch c.Labels = job.Plan.GetLabels(); {
 	case len(job.History.GetSkipped()) > 0:
 		c.Doubt = name + " left out some steps"
+	case program.GetSample() != 0:
+		c.Doubt = name + " ran only a sample"
 	case len(job.Files) == 1:
 		c.From, err = catalog.File(r, job.Files[0])
 	case inStep && api.KeepsSteps(program, job.Steps.Count()) && job.Steps.PerInput && job.Steps.Count() == len(job.Files) && step < uint64(len(job.Files)):
