@@ -59,6 +59,9 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 				if err == nil || dial.Final(err) || ctx.Err() != nil {
 					return resp, err
 				}
+				if connect.CodeOf(err) == connect.CodeUnimplemented {
+					return nil, connect.NewWireError(connect.CodeUnimplemented, errors.New("the grid's matchmakers are of an earlier release, which cannot do that"))
+				}
 				if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
 					return nil, connect.NewError(connect.CodeUnauthenticated,
 						fmt.Errorf("the matchmakers are not those of the configured grid: %s", message(err)))

@@ -27,6 +27,11 @@ func TestRetrying(t *testing.T) {
 				return connect.NewWireError(connect.CodeNotFound, errors.New("no such task"))
 			}, connect.CodeNotFound, 0, 0,
 		},
+		"a call that the grid lacks is not repeated": {
+			func(context.Context, time.Duration) error {
+				return connect.NewError(connect.CodeUnimplemented, errors.New("404 Not Found"))
+			}, connect.CodeUnimplemented, 0, 0,
+		},
 		"a failover is ridden out": {
 			func(_ context.Context, elapsed time.Duration) error { return failUntil(elapsed, 29*time.Second, down) }, 0, 29 * time.Second, 30 * time.Second,
 		},
