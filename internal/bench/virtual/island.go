@@ -265,7 +265,10 @@ func (is *island) adopt(a *attempt) bool {
 		return false
 	}
 	is.clear(u)
-	u.saved, u.savedLag, u.savedIn, u.crashed = a.job.saved, a.job.savedLag, a.job.savedIn, a.job.crashed
+	u.saved, u.savedLag, u.savedIn = a.job.saved, a.job.savedLag, a.job.savedIn
+	for i, crashed := range a.job.crashed { // its other pieces may have met some meanwhile
+		u.crashed[i] = u.crashed[i] || crashed
+	}
 	a.job, u.live = u, []*attempt{a}
 	u.launches++
 	switch {

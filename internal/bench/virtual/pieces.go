@@ -61,6 +61,9 @@ func (w *world) observe(a *attempt) {
 			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
 		w.sched.Observe(a.id, usage)
+		if a.movable {
+			w.sched.SetMovable(a.id, a.stalledS)
+		}
 		if reached > a.from {
 			w.selections.teach(&w.tasks[a.id.Task])
 		}
