@@ -229,3 +229,34 @@ func TestAHandoutsSavesOutliveItsPilot(t *testing.T) {
 		t.Errorf("%d steps ran again", ran-3*jobs)
 	}
 }
+
+func TestALongHandoutIsStoppedAndCutOnceItsRegionIsBack(t *testing.T) {
+	t.Parallel()
+	const steps = 8
+	g, cut := startCuttable(t, 0)
+	ts := newTurnstile(t)
+	small := []string{"submit", "--memory", "100MB", "--disk", "100MB"}
+	g.Run(append(small, "--count", "4", "--", "bash", "-c", ts.pass+`"other/$TESS_JOB"`)...)
+	ts.await(g, 4)
+	addDataset(g, "d", steps, 1000)
+	task := g.Run(append(small, "--dataset", "d", "--files-per-job", fmt.Sprint(steps), "--estimate", "20m",
+		"--", "bash", "-c", "step=$(basename $0); ((TESS_ATTEMPT < 99)) || step+=' handout'; "+ts.pass+`"$step"`, "{input}")...)
+	awaitStock(t, g, 1)
+	heal := cut()
+	handed := map[string]int{}
+	ts.admit(func(step string) bool {
+		if strings.HasSuffix(step, "handout") && handed[step] == 0 {
+			handed[step] = len(handed) + 1
+		}
+		return strings.HasPrefix(step, "other") || handed[step] > 0 && handed[step] < 4
+	})
+	ts.await(g, 4+4)
+	time.Sleep(5 * time.Second) // over a lease, so that the leader leaves the job to the region
+	heal()
+	ts.await(g, 4+4+3) // so pieces run side by side
+	ts.admit(func(string) bool { return true })
+	g.Run("wait", task, "--timeout", "2m")
+	if ran, _ := ts.count(); ran > 4+steps+1 {
+		t.Errorf("%d steps ran again:\n%s", ran-4-steps, g.Run("show", task+".0"))
+	}
+}

@@ -154,7 +154,7 @@ func (r *reconciler) reconcile(p *pilot) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
 		}
 		a := r.own(p, h.GetId())
-		if a != nil && a.displaced && h.GetMovable() {
+		if a != nil && a.displaced && (h.GetMovable() || a.moved && a.id.Handout != 0) { // which cannot be trimmed instead
 			reply.response.Displace = append(reply.response.Displace, h.GetId())
 		}
 		if a != nil && a.trimTo != 0 && a.trimTo != h.GetTrimmedTo() {

@@ -147,6 +147,8 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		say("%d pilots fit it, but it has failed on or beside the %d that have room, so it keeps its tries for another, and those are busy or away", w.Fit, w.FitFree)
 	case w.Backlogged > 0:
 		say("%d pilots fit it, and %d have room, but %d of those do not take it yet: its output would have to wait behind others for a slow link out", w.Fit, w.FitFree, w.Backlogged)
+	case w.Jammed > 0:
+		say("%d pilots fit it, and %d have room, but %d of those do not take it yet: it reads much, and the jobs there already wait for their caches or their site's link", w.Fit, w.FitFree, w.Jammed)
 	case w.FitFree == 0:
 		say("%d pilots fit it, and all are busy; %d users come before you in fair share", w.Fit, w.Ahead)
 	default:

@@ -82,7 +82,7 @@ func TestAYoungGridCopiesOnlyWhatItIsAskedFor(t *testing.T) {
 	if got := filesOf(slices.Concat(staged["a"], staged["b"])); !slices.Equal(got, []uint64{200, 200}) {
 		t.Errorf("ordered %v", staged)
 	}
-	if staged := g.idleFor(day / 5); len(staged["a"]) != 24 || len(staged["b"]) != 48 {
+	if staged := g.idleFor(day / 2); len(staged["a"]) != 24 || len(staged["b"]) != 48 {
 		t.Errorf("once it had some history, it ordered %v", staged)
 	}
 }

@@ -47,7 +47,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 	}
 	s.stager.Greet(s.place)
 	whole := state.Size{Resources: m.Resources, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
-	whole.Band = s.state.RegionBand(l.shape.Region)
+	whole.Band = s.state.RegionBand(l.shape.Region).Least(s.state.ReadBand(l.shape.Region, m.Site))
 	next := []state.Pilot{{Machine: m}}
 	if len(likely) > 0 {
 		next = make([]state.Pilot, len(likely))

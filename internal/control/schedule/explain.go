@@ -24,6 +24,7 @@ type Wait struct {
 	FitFree    int  // of those, the ones that have room now
 	Avoided    int  // and of those, the ones that it keeps away from, since it has failed there
 	Backlogged int  // or that do not take it, since other outputs wait to leave there
+	Jammed     int  // or since the jobs there wait for their caches or their site's link already
 	Capped     bool // its user runs as many jobs as a user may
 	Draining   bool // a pilot is making room for it
 	Ahead      int  // users with work whose share comes before its user's
@@ -91,6 +92,8 @@ func (s *Scheduler) Explain(spec Job) Wait {
 				w.FitFree++
 				if j != nil && s.state.Avoids(j, p) {
 					w.Avoided++
+				} else if j != nil && !j.Need.Band.Within(s.state.ReadBand(p.Shape.Region, p.Machine.Site)) {
+					w.Jammed++
 				} else if j != nil && (j.Spots[p.Shape.Region.Index].Choked || !j.Need.Band.Within(s.state.PilotBand(p))) {
 					w.Backlogged++
 				}

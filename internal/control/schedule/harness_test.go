@@ -196,7 +196,10 @@ func (g *rig) auditSeat(st *state.Seat, low, high float64) (posts int) {
 	if below := st.Below; st.Share < low || st.Share > high || below != st.Sum().Below {
 		g.t.Fatalf("the seat of %s is out of order or has a wrong summary", st.User.Name)
 	}
-	for _, l := range st.Lanes {
+	for at, l := range st.Lanes {
+		if l.Posts[0].Before(st.Lanes[max(at-1, 0)].Posts[0]) {
+			g.t.Fatalf("the lanes of %s are out of order", st.User.Name)
+		}
 		for i, p := range l.Posts {
 			if p.Before(l.Posts[max(i-1, 0)/2]) || st.Own.Least(p.Job.Need) != st.Own {
 				g.t.Fatalf("a lane of %s is out of order or hides job %v", st.User.Name, p.Job.ID)

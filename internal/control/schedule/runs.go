@@ -131,7 +131,7 @@ func (s *Scheduler) BelongsOnSteady(t Task, spec Job) bool {
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
 	if v := s.runs[id]; v != nil && v.Index > 0 {
-		v.Movable = stalled < max(s.state.Length, s.state.Now-v.Started)/10
+		v.Saved, v.Movable = true, stalled < max(s.state.Length, s.state.Now-v.Started)/10
 	}
 }
 

@@ -20,8 +20,11 @@ type sweep struct {
 }
 
 const (
-	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, or more if it would otherwise come round less
-	// than roundsPerJob times in a typical job's time, or half as often if there are very many, but never over topRate.
+	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, and a quarter of that past easyVisits. It makes more,
+	// up to topRate, if it would otherwise come round less than roundsPerJob times in a typical job's time. Half as often is enough
+	// if there are very many, and a third of that while the queue will last for roundsLeft.
+	easyVisits   = 3000
+	roundsLeft   = 32
 	leastPeriod  = 0.5
 	easyRate     = 1000
 	topRate      = 20_000
@@ -40,7 +43,9 @@ func (s *Scheduler) sweepPeriod() float64 {
 	if size > 500_000 {
 		usual *= 2
 	}
-	return max(leastPeriod, min(size/easyRate, usual), size/topRate)
+	usual = max(usual, min(3*usual, s.state.Remaining()/roundsLeft))
+	easy := max(size/easyRate, 4*(size-easyVisits)/easyRate)
+	return max(leastPeriod, min(easy, usual), size/topRate)
 }
 
 // rebalanceIfChanged improves the plan a few times in each round, and at once when the work or the slots have changed much.

@@ -16,7 +16,7 @@ const (
 	// memory is in how many of fair share's half-lives, which are days by default, a read comes to count half.
 	memory = 2
 	// settling is for how many of those half-lives there must have been use before it is a guide.
-	settling = 0.25
+	settling = 0.5
 	// askedHeat is that of a file which a user has just asked for.
 	askedHeat = 4
 	// hintedShare is the part of all caches beyond which a new or requested dataset counts no more for being larger.

@@ -77,6 +77,8 @@ type Plan struct {
 	Horizon float64
 	// Fetching is the links' part of that.
 	Fetching float64
+	// LinkBound goes from 0, while that is under half of what the slots need, to 1 once it is as much.
+	LinkBound float64
 	// UsualToll is that of a link which needs its share of the horizon.
 	UsualToll float64
 
@@ -186,6 +188,7 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	mean := work / max(cores, 1)
 	p.Fetching = unavoidable / max(rate, 1)
 	p.Horizon = max(mean, p.Fetching)
+	p.LinkBound = min(max(2*p.Fetching/(mean+lead)-1, 0), 1)
 	p.UsualToll = s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
 	var ends [Markets]float64 // rare machines that must work on after the others are compared with each other
 	for k := range ends {
@@ -342,3 +345,6 @@ func (p *Plan) Regret(g *Group, region int) float64 {
 	p.Gains(g)
 	return float64(g.regret[region])
 }
+
+// Toll is what the bytes that a region lacks cost for each core-second of g. The plan counts on the copies that gain as much.
+func (p *Plan) Toll(g *Group, region int) float64 { return p.Regions[region].loss(g.costs[region]) }

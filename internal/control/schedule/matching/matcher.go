@@ -133,7 +133,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 		return nil
 	}
 	takes := func(j *state.Job) bool { return (j.Reserved == nil || j.Need.Fits(p.Free)) && m.Takes(p, j) }
-	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes}
+	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
 	var band state.Band
 	if t != state.UrgentTier {
 		band = m.PilotBand(p)
@@ -204,7 +204,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 // MostUrgent returns the most urgent job that could have p if it were empty, of those that are first on their boards.
 func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
 	takes := func(j *state.Job) bool { return j.Reserved == nil && m.Takes(p, j) }
-	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes}
+	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
 	for _, t := range []state.Tier{state.UrgentTier, state.CriticalTier} {
 		if j := p.Shape.Region.Boards[t].First(q); j != nil && (best == nil || j.Urgency > best.Urgency) {
 			best = j

@@ -24,8 +24,10 @@ func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
 	default:
 		t, rank = m.postPlainly(j, r)
 	}
-	sp := &j.Spots[r.Index]
-	if l := sp.Lane; l != nil {
+	l := j.Spots[r.Index].Lane
+	// Idle pilots have seen it already if it only moves among the boards that offer it on the same terms.
+	seen := l != nil && min(t, l.Seat.Board.Tier()) > state.UrgentTier
+	if l != nil {
 		if t != state.Unposted && l.Seat.Board == &r.Boards[t] {
 			l.Rerank(j, rank)
 			return
@@ -37,7 +39,7 @@ func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
 	}
 	if t != state.Unposted {
 		r.Boards[t].Add(j, r.Index, rank)
-		r.Stirred[t] = true
+		r.Stirred[t] = r.Stirred[t] || !seen
 	}
 }
 

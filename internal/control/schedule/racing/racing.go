@@ -36,20 +36,36 @@ const (
 // Judge returns the remedy for v.
 func (s *Steward) Judge(v *state.Run) Remedy {
 	j := v.Job
-	moves := v.Movable && !j.Divisible() && j.Preempted < mostMoves
+	moves := (v.Saved || uncut(v)) && !j.Divisible() && j.Preempted < mostMoves
 	races := (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter
 	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() || s.Now-v.Started < s.Config.Lease {
 		return None
 	}
 	p := s.Prospect(v)
 	switch {
+	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && s.mayEndTheNight(v):
+		return Move
 	case p.Left < s.Weights.Straggler*s.Remaining():
-	case moves && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
+	case moves && v.Movable && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
 		return Move
 	case races && s.hostFor(v, j, p, p.Again, false) != nil:
 		return Race
 	}
 	return None
+}
+
+// uncut reports whether v has steps left that could run side by side, and cannot give them up, since a relay started it.
+func uncut(v *state.Run) bool { return v.Job.ID.Handout != 0 && v.Job.Saves && v.Step+2 < v.Job.End }
+
+// mayEndTheNight reports whether v is on a slow machine, and should leave it in case it is one of the longest of its task.
+func (s *Steward) mayEndTheNight(v *state.Run) bool {
+	if !s.Slow(v.Pilot) {
+		return false
+	}
+	j, speed := v.Job, s.Speeds.Speed(v.Pilot)
+	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
+	worst := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, length, j.Done+(s.Now-v.Started-v.Stalled)*speed)
+	return worst/speed > s.Remaining() && s.movePays(v, state.Prospect{Left: worst / speed}, worst+v.Stalled)
 }
 
 // movePays reports whether v, with so much work left, would find a better machine in its region: soon if its own is slow, or else now.
@@ -184,6 +200,9 @@ func (s *Steward) Wanted(v *state.Run) bool {
 		}
 	}
 	for t := range state.Tiers {
+		if t == state.UrgentTier+1 {
+			q.Free.Band = s.PilotBand(p)
+		}
 		if b := &p.Shape.Region.Boards[t]; b.Root != nil && b.First(q) != nil {
 			return true
 		}

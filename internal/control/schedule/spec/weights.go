@@ -16,6 +16,7 @@ type Weights struct {
 	Near       float64 // the power by which it counts less in a region that lacks more of it than another
 	Hunger     float64 // the gain that a region with no work adds to any copy
 	Late       float64 // how much more a job counts, for the part of the time that is left which it needs
+	Hurry      float64 // and how much more, by the square of that part, where its inputs are to go in any case
 	Impatience float64 // the part of the usual toll that any link gains by a job which is ready nowhere and would end the night
 	Turns      float64 // a link takes another's place at a busy source if its file is worth this many times more
 	Overdue    float64 // the wait after which a job's inputs are fetched whatever they are worth
@@ -54,7 +55,7 @@ type Weights struct {
 func DefaultWeights() Weights {
 	return Weights{
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
-		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
+		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
 		Slow: 0.7, Straggler: 0.65, Sooner: 1.2,

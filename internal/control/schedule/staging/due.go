@@ -56,6 +56,7 @@ func (p *Stager) considerDue(j *state.Job) {
 // dueCost is the time by which regions are compared. Among those that could have j about as soon, the one whose link has least else to do takes it.
 func (p *Stager) dueCost(j *state.Job, r *state.Region) float64 {
 	t := p.DueIn(j, r) * (1 + p.Plan.Regions[r.Index].Incoming/(r.Capacity()*p.Length+1))
+	t += notNearest * p.Plan.LinkBound * float64(max(j.Spots[r.Index].Lack-j.Spots[j.Nearest.Index].Lack, 0)) / r.Rate()
 	if r.Cores == 0 {
 		t += p.Overdue()
 	}

@@ -1,7 +1,6 @@
 package staging
 
 import (
-	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/balance"
@@ -10,8 +9,11 @@ import (
 
 // mayFetch reports whether r may fetch what it lacks of j's inputs, by any means.
 func (p *Stager) mayFetch(j *state.Job, r *state.Region) bool {
-	sp := &j.Spots[r.Index]
-	return sp.Lack > 0 && !sp.Barred && len(r.Caches) > 0 && p.Fits(j, r)
+	return open(&j.Spots[r.Index], r) && p.Fits(j, r)
+}
+
+func open(sp *state.Spot, r *state.Region) bool {
+	return sp.Lack > 0 && !sp.Barred && len(r.Caches) > 0
 }
 
 // mayStage reports whether r may make j ready by ordering what it lacks.
@@ -46,13 +48,12 @@ func (p *Stager) locate(j *state.Job) {
 
 // scattered reports whether j could be run in pieces with no copying, but not whole.
 func (p *Stager) scattered(j *state.Job) bool {
-	if !j.Divisible() || len(j.Inputs) < 2 || j.Stride() > j.Inputs[0].End-j.Inputs[0].First || j.Inputs[0].End == j.Inputs[1].End || j.CutFrom > j.Inputs[0].End {
+	if !scatters(j) {
 		return false
 	}
-	runs := func(r *state.Region) bool { return r.Cores > 0 && p.Fits(j, r) && !j.Spots[r.Index].Overflows }
-	return !slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return j.Spots[r.Index].Lack == 0 && runs(r) }) &&
+	return !slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return j.Spots[r.Index].Lack == 0 && p.couldRun(j, r) }) &&
 		!slices.ContainsFunc(j.Inputs, func(in state.Input) bool {
-			return !slices.ContainsFunc(in.File.Held, func(h state.Holding) bool { return h.Covers(j.Columns) && runs(h.Cache.Region) })
+			return !slices.ContainsFunc(in.File.Held, func(h state.Holding) bool { return h.Covers(j.Columns) && p.couldRun(j, h.Cache.Region) })
 		})
 }
 
@@ -73,13 +74,14 @@ func (p *Stager) relack(f *state.File, r *state.Region, before state.Blocks) {
 // rehome gives j its group in the plan, and counts it toward the least loaded region where it is placed.
 func (p *Stager) rehome(j *state.Job) {
 	var home *state.Region
-	var lowest float64
+	lowest, least, slack := 0.0, state.Never, p.slack(j)
 	j.Nearest, p.costs = nil, p.costs[:0]
 	perByte := min(1/float64(j.Density+1e-20), p.Ratio(j)*float64(j.Wants)/j.Work()) / float64(j.Wants+1)
 	for i, r := range p.Regions {
 		sp, cost := &j.Spots[i], balance.Impossible
 		switch {
-		case p.Fits(j, r) && (sp.Lack == 0 || j.Streamed == r || j.Scattered && int(sp.Absent) < len(j.Inputs)):
+		case !p.Fits(j, r):
+		case sp.Lack == 0 || j.Streamed == r || j.Scattered && int(sp.Absent) < len(j.Inputs):
 			cost = balance.Free
 			load := r.Work
 			if r != j.Home {
@@ -89,10 +91,10 @@ func (p *Stager) rehome(j *state.Job) {
 			if home == nil || load < lowest {
 				home, lowest = r, load
 			}
-		case p.mayFetch(j, r):
+		case open(sp, r):
 			cost = balance.CostOf(float64(sp.Lack) * perByte)
-			if j.Nearest == nil || sp.Lack < j.Spots[j.Nearest.Index].Lack {
-				j.Nearest = r
+			if d := distance(j, r, slack); d < least {
+				j.Nearest, least = r, d
 			}
 		}
 		p.costs = append(p.costs, cost)
@@ -101,7 +103,12 @@ func (p *Stager) rehome(j *state.Job) {
 	j.Group = p.Plan.Move(j.Group, j.Kind(), p.costs, j.Work())
 }
 
-// nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.
-func (p *Stager) nearness(j *state.Job, r *state.Region) float64 {
-	return math.Pow(float64(j.Spots[j.Nearest.Index].Lack)/float64(j.Spots[r.Index].Lack), p.Weights.Near)
+// scatters reports whether j can be cut between its inputs.
+func scatters(j *state.Job) bool {
+	return j.Divisible() && len(j.Inputs) > 1 && j.Stride() <= j.Inputs[0].End-j.Inputs[0].First && j.Inputs[0].End != j.Inputs[1].End && j.CutFrom <= j.Inputs[0].End
+}
+
+// couldRun reports whether r could run j if it had the inputs.
+func (p *Stager) couldRun(j *state.Job, r *state.Region) bool {
+	return r.Cores > 0 && p.Fits(j, r) && !j.Spots[r.Index].Overflows
 }

@@ -102,7 +102,7 @@ func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value
 		if h.Meets(want) && h.Cache.Region != r {
 			o := p.wayOut(h.Cache.Region)
 			if p.egress(o) > leastSpare*o.Region.Top() || givesUpOn(r, origin) || f.Evicted(r) != 0 && !p.thrifty(r) {
-				others = others || !givesUpOn(r, o)
+				others = others || !givesUpOn(r, o) && (f.Evicted(r) != 0 || p.egress(o) > r.Top()/3)
 				consider(o, 1)
 			}
 		}

@@ -33,6 +33,9 @@ func (p *Stager) impatience(j *state.Job) float64 {
 	return p.Weights.Impatience * late * p.Plan.UsualToll * float64(j.Spots[j.Nearest.Index].Lack) / j.Work()
 }
 
+// leastGain is that of a second copy in a region that would run a hundredth of such jobs. Any less is not worth the bytes.
+const leastGain = 0.01
+
 // tally adds up what a byte of f is worth to some regions, all at once since most of the cost is in visiting the readers.
 //
 // A reader spreads its gain over all that it lacks there, so a file is worth more the nearer it brings jobs to being
@@ -63,6 +66,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 		if j.Home != nil {
 			homeHunger = j.Home.Hunger
 		}
+		haste := p.hasteOf(j, f)
 		for k, r := range regions {
 			// The gain is 0 where the inputs may not be fetched. If the wait is short, it will have started before a copy could land.
 			sp, gain := &j.Spots[r.Index], float64(gains[r.Index])
@@ -70,11 +74,19 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			if gain == 0 || lack == 0 || sp.Overflows || wait*r.Top() <= lack || dueElsewhere(j, r) {
 				continue
 			}
-			t, held := &p.tallies[k], 1-lack/float64(j.Wants)
-			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
-			if j.Home == nil {
-				gain = (gain + p.impatience(j)) * p.nearness(j, r)
+			hunger := p.Weights.Hunger * max(0, r.Hunger-homeHunger)
+			switch {
+			case j.Home == nil:
+				gain = p.firstCopy(haste, r, gain, hunger)
+			case gain+hunger < leastGain && wait < state.Never:
+				gain = 0
+			default:
+				gain = p.secondCopy(haste, r, gain) + hunger
 			}
+			if gain == 0 {
+				continue
+			}
+			t, held := &p.tallies[k], 1-lack/float64(j.Wants)
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			t.add(j.Columns, v, ratio, step)
 		}

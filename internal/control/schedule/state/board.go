@@ -19,7 +19,7 @@ type board struct {
 type Seat struct {
 	User        *User
 	Board       *board
-	Lanes       []*lane
+	Lanes       []*lane // in the order of their heads
 	Share       float64 // the user's, when the seat was last moved
 	stale       bool
 	Own, Below  Size // least over its own lanes, and over its subtree
@@ -32,6 +32,8 @@ type lane struct {
 	class  *Class
 	life   float32 // that they need
 	region int
+	at     int // in its seat
+	head   post
 	least  Size // may be less than any job's need, since removals do not raise it
 	Posts  []post
 	// Starved is since when narrower jobs have been overtaking it; 0 if they have not.
@@ -67,7 +69,7 @@ func (b *board) Add(j *Job, region int, rank float64) {
 	at := slices.IndexFunc(st.Lanes, func(l *lane) bool { return l.class == j.Class && l.life == j.Need.Life && l.least.Band == j.Need.Band })
 	if at < 0 {
 		at = len(st.Lanes)
-		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, region: region, least: nothing()})
+		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, region: region, at: at, least: nothing()})
 		if at == 0 {
 			st.Share, st.Own = st.User.Share, j.Need
 			b.Root = b.Root.insert(st)
@@ -97,7 +99,10 @@ func (l *lane) Remove(j *Job) {
 		return
 	}
 	st := l.Seat
-	st.Lanes = Without(st.Lanes, l)
+	st.Lanes = slices.Delete(st.Lanes, l.at, l.at+1)
+	for _, later := range st.Lanes[l.at:] {
+		later.at--
+	}
 	if len(st.Lanes) == 0 {
 		st.Board.Root = st.Board.Root.delete(st)
 	} else {
@@ -124,6 +129,25 @@ func (l *lane) fix(i int) {
 		i = c
 	}
 	l.set(i, p)
+	if l.head != l.Posts[0] {
+		l.reorder()
+	}
+}
+
+// reorder moves a lane whose head has changed to its place among its seat's.
+func (l *lane) reorder() {
+	l.head = l.Posts[0]
+	lanes := l.Seat.Lanes
+	swap := func(other *lane) {
+		l.at, other.at = other.at, l.at
+		lanes[l.at], lanes[other.at] = l, other
+	}
+	for l.at > 0 && l.head.Before(lanes[l.at-1].head) {
+		swap(lanes[l.at-1])
+	}
+	for l.at+1 < len(lanes) && lanes[l.at+1].head.Before(l.head) {
+		swap(lanes[l.at+1])
+	}
 }
 
 func (l *lane) set(i int, p post) {
@@ -137,6 +161,8 @@ type Query struct {
 	Shape *Shape
 	User  *User           // the only one that it serves, if set
 	Takes func(*Job) bool // a last check, which few jobs fail
+	// Choosy says that many may, as on a slow machine. A lane is then given up once its first few have.
+	Choosy bool
 }
 
 // First returns the best job that fits of the first user that has one.
@@ -175,7 +201,10 @@ func (st *Seat) best(q *Query) *Job {
 	}
 	var best post
 	for _, l := range st.Lanes {
-		if !l.least.Fits(q.Free) || !l.class.TaggedBy(q.Shape) || best.Job != nil && best.Before(l.Posts[0]) {
+		if best.Job != nil && best.Before(l.head) {
+			break
+		}
+		if !l.least.Fits(q.Free) || !l.class.TaggedBy(q.Shape) {
 			continue
 		}
 		if p := l.first(q); p.Job != nil && (best.Job == nil || p.Before(best)) {
@@ -189,9 +218,16 @@ func (st *Seat) best(q *Query) *Job {
 // A search that finds none tightens the lane's summary, so that it is not repeated.
 func (l *lane) first(q *Query) post {
 	least := nothing()
+	const few = 4
+	refused := 0
 	for _, p := range l.Posts {
-		if p.Job.Need.Fits(q.Free) && q.Takes(p.Job) {
-			return p
+		if p.Job.Need.Fits(q.Free) {
+			if q.Takes(p.Job) {
+				return p
+			}
+			if refused++; refused == few && q.Choosy {
+				return post{}
+			}
 		}
 		least = least.Least(p.Job.Need)
 	}

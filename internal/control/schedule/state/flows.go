@@ -128,13 +128,15 @@ func (s *Grid) BandOf(j *Job) (b Band) {
 // traffic is what some runs are expected to move, by flow.
 type traffic struct {
 	bytes, rates [balance.Flows]float64
+	stalled      float64 // how many of them have lately been waiting, and not computing
 }
 
 // runFlows is what a run is counted for.
 type runFlows struct {
 	bytes   [balance.Flows]float32
-	seconds float32
-	Output  int64 // the bytes that it is storing, once its program has ended
+	seconds [balance.Flows]float32 // over which it moves them
+	stalled float32                // the part of its time between its pilot's last two words
+	Output  int64                  // the bytes that it is storing, once its program has ended
 }
 
 func (s *Grid) listFlows(v *Run) {
@@ -146,6 +148,10 @@ func (s *Grid) listFlows(v *Run) {
 	s.startFlows(v)
 }
 
+// queueing is the part of their time for which jobs wait for caches that they just fill. A job is counted at the rate at which it
+// would then read, so one that does little else counts for a few cores' share, and not for hundreds.
+const queueing = 0.15
+
 func (s *Grid) startFlows(v *Run) {
 	for f, bytes := range s.flowsOf(v.Job) {
 		v.bytes[f] = float32(bytes)
@@ -156,9 +162,13 @@ func (s *Grid) startFlows(v *Run) {
 		}
 		v.bytes[balance.Delivered] = v.bytes[balance.Written]
 	}
-	v.seconds = float32(max(s.Forecast.Length(&v.Job.Task.RunTimes, v.Job.Features)*float64(v.Job.Share), 1e-3))
+	seconds := float32(max(s.Forecast.Length(&v.Job.Task.RunTimes, v.Job.Features)*float64(v.Job.Share), 1e-3))
 	if v.Job.Merge() { // which takes next to no time, and is no measure of a rate
-		v.seconds = float32(s.Length)
+		seconds = float32(s.Length)
+	}
+	v.seconds = [balance.Flows]float32{seconds, seconds, seconds}
+	if in := v.Pilot.Shape.Region.servingPipe(); in.rate > 0 {
+		v.seconds[balance.Read] += v.bytes[balance.Read] * float32(queueing*in.cores/in.rate)
 	}
 	v.countFlows(1)
 }
@@ -170,9 +180,10 @@ func (v *Run) countFlows(sign float64) {
 }
 
 func (t *traffic) add(v *Run, sign float64) {
+	t.stalled += sign * float64(v.stalled)
 	for f, bytes := range v.bytes {
 		t.bytes[f] += sign * float64(bytes)
-		t.rates[f] += sign * float64(bytes/v.seconds)
+		t.rates[f] += sign * float64(bytes/v.seconds[f])
 	}
 }
 

@@ -174,7 +174,8 @@ type Run struct {
 	Step     uint32  // the first that it has not finished
 	Observed bool    // its reading has been learned from
 	Trimming bool    // it has been asked to give up steps, and has not answered
-	Movable  bool    // it has saved, and would leave if it were asked to
+	Saved    bool    // it has saved, and would leave if it were asked to
+	Movable  bool    // and it has waited so little for its inputs that leaving is cheap
 	Ended    bool
 	Released bool // its cores and memory are free again
 	runFlows

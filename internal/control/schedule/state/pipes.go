@@ -145,8 +145,9 @@ func (s *Grid) notePipe(p pipe) {
 }
 
 const (
-	// A pipe is full once running jobs would read overbooked times its rate. At 1 it would idle, since they read by turns.
-	overbooked = 1.25
+	// A pipe is jammed once running jobs would read overbooked times its rate, and those of over stalledCores of its cores are seen to wait.
+	overbooked   = 1.1
+	stalledCores = 0.1
 	// A way out that the plan needs for over busyLoad of the time is kept outputsAhead typical jobs' time of outputs, since more work may come.
 	busyLoad     = 0.3
 	outputsAhead = 1.5
@@ -156,7 +157,7 @@ const (
 func (s *Grid) Mix(p *Pilot) (spare, fill Band) {
 	r := p.Shape.Region
 	for _, in := range []pipe{r.servingPipe(), p.site.pipe()} {
-		if in.rate > 0 && in.rates[in.flow] > overbooked*in.rate {
+		if in.rate > 0 && in.rates[in.flow] > in.rate/(1+queueing) {
 			spare = spare.AtMost(in.flow, in.share(1))
 		}
 	}
@@ -164,4 +165,27 @@ func (s *Grid) Mix(p *Pilot) (spare, fill Band) {
 		return spare, spare.AtLeast(out.flow, out.share(2))
 	}
 	return spare, spare
+}
+
+// admits is the jobs that may start to read through p. One more heavy reader of a jammed pipe would only slow the others,
+// long jobs among them. The rest cannot keep it jammed.
+func (p pipe) admits() Band {
+	if p.rate == 0 || p.rates[p.flow] <= overbooked*p.rate || p.stalled <= stalledCores*p.cores {
+		return Band{}
+	}
+	return Band{}.AtMost(p.flow, p.share(0.5))
+}
+
+// ReadBand is the jobs that r's caches, and the link of one of its sites, take now.
+func (s *Grid) ReadBand(r *Region, site string) Band {
+	if !s.Planned() {
+		return Band{}
+	}
+	band := r.servingPipe().admits()
+	for _, l := range r.sites {
+		if l.rate > 0 && l.name == site {
+			band = band.Least(l.pipe().admits())
+		}
+	}
+	return band
 }

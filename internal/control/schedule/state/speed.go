@@ -166,8 +166,14 @@ func (s *Grid) Hear(v *Run, u spec.Usage) {
 	s.learnEarly(v, u)
 	if dt := age - v.heard; dt > 0 {
 		stalled := max(age-u.Computed, 0)
-		v.Stalling += (min(max((stalled-v.Stalled)/dt, 0), 1) - v.Stalling) * min(4*dt/age, 1)
+		waiting := min(max((stalled-v.Stalled)/dt, 0), 1)
+		v.Stalling += (waiting - v.Stalling) * min(4*dt/age, 1)
 		v.Stalled, v.heard = stalled, age
+		if v.Index > 0 && v.stalled != float32(waiting) {
+			v.countFlows(-1)
+			v.stalled = float32(waiting)
+			v.countFlows(1)
+		}
 	}
 }
 
@@ -199,7 +205,9 @@ func (s *Grid) Prospect(v *Run) Prospect {
 	} else if times.Finished >= peers-1 && len(j.Task.finished) < times.Finished { // a new leader has only their mean
 		longest = overdue * length
 	}
-	p := Prospect{Work: forecast.Left(length, done+computed*speed), Again: min(length, longest), Overdue: max(taken-longest, 0)}
+	// The further it has overrun, the less its forecast says.
+	work := max(forecast.Left(length, done+computed*speed), 0.3*min(taken, 2*(taken-0.8*length)))
+	p := Prospect{Work: work, Again: min(length, longest), Overdue: max(taken-longest, 0)}
 	if j.Saves && !j.Task.Saving.ByStep {
 		p.Again = min(p.Again, p.Work+cmp.Or(j.Task.Saving.Every, s.Config.Interval, 5*s.Config.Lease))
 	}
@@ -216,7 +224,7 @@ func (s *Grid) Slow(p *Pilot) bool { return s.Speeds.Speed(p) < s.Weights.Slow }
 
 // TooSlow reports whether j, which cannot be cut, would end the night if it ran on p, and can expect a better machine of p's region sooner.
 func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
-	length := float64(j.Length)
+	length := max(float64(j.Length), 0.6*float64(j.Urgency)) // a guess may be far too short
 	if j.Divisible() || length < s.Remaining()/8 || !s.Planned() || !s.Slow(p) {
 		return false
 	}
@@ -224,10 +232,10 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 	if takes < s.Weights.Critical*s.Remaining() {
 		return false
 	}
-	if j.Choosy == 0 {
+	if j.Choosy == 0 || s.Pressure(j) < s.Weights.Critical { // its wait counts once it is first in line
 		j.Choosy = s.Now
 	}
-	return s.Now-j.Choosy < takes-length && s.HasBetter(j, p.Shape.Region)
+	return s.Now-j.Choosy < float64(j.Length)*(takes/length-1) && s.HasBetter(j, p.Shape.Region)
 }
 
 // HasBetter reports whether r has a machine for j, busy or not, that is not slow.

@@ -106,4 +106,7 @@ func (s *Grid) ownBand(p *Pilot) Band {
 }
 
 // PilotBand is the jobs that p takes now.
-func (s *Grid) PilotBand(p *Pilot) Band { return s.RegionBand(p.Shape.Region).Least(s.ownBand(p)) }
+func (s *Grid) PilotBand(p *Pilot) Band {
+	r := p.Shape.Region
+	return s.RegionBand(r).Least(s.ownBand(p)).Least(s.ReadBand(r, p.Machine.Site))
+}

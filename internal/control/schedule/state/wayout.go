@@ -68,18 +68,27 @@ func (s *Grid) matters(j *Job, bytes, perCore float64) bool {
 // wariness is how many times the usual size an output is feared to have, until one of its task has been seen.
 const wariness = 4
 
+// feared is the output that j is judged by, if it is expected to have so many bytes. A leader that has seen none does not take them to be empty.
+func (s *Grid) feared(j *Job, bytes float64) float64 {
+	const unseen = 0.01 // of what it reads, as if four tasks had shown that
+	if t := j.Task; t.Outputs.Size() == 0 {
+		return max(bytes, float64(j.Share)*unseen*t.reads*t.reads/(t.reads+s.read/4+1))
+	}
+	return bytes
+}
+
 // drainTime is how soon after its end the output of j, if it ran in r, would have left. It is 0 if that is too small to matter, or need not leave.
 func (s *Grid) drainTime(j *Job, r, home *Region, bytes float64) float64 {
 	out, t := s.wayOut(r), j.Task
 	if thin := out.rate*s.Capacity < s.rate*out.cores/2; thin && home == nil && t.Outputs.Size() == 0 {
 		t.blind = grown(t.blind, r) // they would all prove large together
-		bytes *= wariness * float64(1+t.blind[r.Index])
+		bytes = s.feared(j, bytes) * wariness * float64(1+t.blind[r.Index])
 	}
 	stays := r == home || home == nil && out.flow == balance.Delivered && !t.Delivered
 	if stays || !s.matters(j, bytes, out.rate/max(out.cores, 1)) {
 		return 0
 	}
-	return max(out.wait()-min(float64(j.Whole), s.Length), 0) + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
+	return max(out.wait()-min(float64(j.Whole), s.grace()), 0) + 2*bytes/out.rate // sizes vary, and a reclaim has it sent again
 }
 
 // JudgeWaysOut keeps j, which waits, out of the regions that its output would leave late, if another could fetch its
@@ -89,7 +98,7 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 	if !j.Merge() {
 		bytes *= float64(j.Share)
 	}
-	if !j.choked && !s.matters(j, bytes, s.thinnest[balance.Written]) || !s.Planned() {
+	if !j.choked && !s.matters(j, s.feared(j, bytes), s.thinnest[balance.Written]) || !s.Planned() {
 		return false
 	}
 	home, soonest := j.Task.homes.byJob[j.ID.Job], Never
@@ -97,9 +106,14 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 		home = j.Resume
 	}
 	s.drains = s.drains[:0]
-	for i, r := range s.Regions {
+	for _, r := range s.Regions {
 		s.drains = append(s.drains, s.drainTime(j, r, home, bytes))
-		if sp := &j.Spots[i]; r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.hasPilotFor(j, r) {
+	}
+	if !j.choked && slices.Max(s.drains) <= s.grace()/2 {
+		return false
+	}
+	for i, r := range s.Regions {
+		if sp := &j.Spots[i]; s.drains[i]+float64(sp.Lack)/r.Rate() < soonest && r.Cores > 0 && (sp.Lack == 0 || !sp.Barred) && s.hasPilotFor(j, r) {
 			soonest = min(soonest, s.drains[i]+float64(sp.Lack)/r.Rate())
 		}
 	}
@@ -110,8 +124,11 @@ func (s *Grid) JudgeWaysOut(j *Job) (changed bool) {
 			late = min(late, s.Length)
 		}
 		// The other region may never get its inputs, so one that has waited long takes a way out that stands idle.
-		choked := drain > max(late, s.Length/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
+		choked := drain > max(late, s.grace()/2, 1.5*soonest, 2*slowUpload) && (s.Now-j.Entered < s.Overdue()+drain || s.wayOut(r).wait() > drain/2)
 		changed, j.Spots[i].Choked, j.choked = changed || j.Spots[i].Choked != choked, choked, j.choked || choked
 	}
 	return changed
 }
+
+// grace is a typical job's time, or less as the queue nears its end.
+func (s *Grid) grace() float64 { return min(s.Length, max(s.Remaining(), s.Length/4)) }
