@@ -44,6 +44,8 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	u.Next, u.CutFrom = p.Progress()
 	if j.Task.Progress.GetHold() != "" { // the job would be held again at the end of a piece
 		u.CutFrom = u.End
+	} else if u.CutFrom == u.End {
+		u.Untold = len(j.History.GetPieces()) <= api.MaxPieces
 	}
 	u.Needs.Disk += p.Room
 	if j.Saves {

@@ -107,3 +107,16 @@ func TestAJobLeavesASlowMachineThoughItHasWaitedForItsInputs(t *testing.T) {
 		t.Fatal(all)
 	}
 }
+
+func TestAJobWhoseSavesWereUnknownIsTrimmedOnceItHasResumed(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Resources: Resources{Cores: 8}, Region: "a"})
+	g.submit(Task{User: "u"}, Job{Estimate: 36000, Saves: true, Steps: 20, End: 20, CutFrom: 20, Untold: true, Share: 1})
+	if bound := g.pass(5); len(bound) != 1 || len(g.Trims()) > 0 {
+		t.Fatalf("it was bound as %v, or trimmed, before its save was known", bound)
+	}
+	g.Observe(g.running[0].ID, Usage{Computed: 5, Next: 4})
+	if g.pass(2); !slices.ContainsFunc(g.Trims(), func(trim Trim) bool { return trim.End > 4 && trim.End < 20 }) {
+		t.Error("it kept all its steps beside seven idle slots")
+	}
+}

@@ -72,6 +72,7 @@ func (s *Scheduler) race(v *state.Run, spec Job) []Race {
 func (r *races) pair(v, w *state.Run) {
 	if v != nil && w != nil && v.Rival == nil && w.Rival == nil {
 		v.Rival, w.Rival, v.Job.CutFrom, w.Job.CutFrom = w, v, v.Job.End, w.Job.End
+		v.Job.Untold, w.Job.Untold = false, false
 		r.racers = append(r.racers, v, w)
 	}
 }

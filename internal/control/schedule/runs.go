@@ -143,6 +143,9 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	}
 	j := v.Job
 	s.state.Hear(v, u)
+	if j.Untold && u.Next > j.ID.Piece {
+		j.Untold, j.CutFrom = false, min(u.Next+1, j.End)
+	}
 	j.Task.LongestRun = max(j.Task.LongestRun, j.Done+u.Computed)
 	if v.Observed || !j.Task.Streams {
 		return

@@ -176,6 +176,8 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	j.Columns = g.Selection(j)
 	if !g.Planned() || j.Copies() {
 		j.CutFrom = j.End
+	} else {
+		j.Untold = spec.Untold && spec.ID.Handout == 0
 	}
 	for i, in := range spec.Inputs {
 		j.Inputs[i] = state.Input{File: g.File(in.File), First: in.First, End: in.End}

@@ -81,6 +81,7 @@ type Job struct {
 	End, Steps uint32
 	Next       uint32  // the first step that is not known to be saved
 	CutFrom    uint32  // the first step at which it may be cut
+	Untold     bool    // that is its end only until its attempt has found out how far the earlier ones got
 	Sparse     bool    // some of the job's steps are reused. They take no time, and Inputs lacks their files.
 	Share      float64 // its part of the job. Estimate is the whole job's, and Done the unit's.
 	Room       int64   // the part of Needs.Disk that is for Inputs

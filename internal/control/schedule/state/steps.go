@@ -15,6 +15,7 @@ type Steps struct {
 	End     uint32
 	All     uint32  // of the whole job
 	CutFrom uint32  // the first at which it may be cut
+	Untold  bool    // as in spec.Job
 	Sparse  bool    // as in spec.Job
 	Share   float32 // of the whole job's run time
 	Room    int64   // the part of its disk that is for its inputs
