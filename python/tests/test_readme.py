@@ -21,7 +21,9 @@ def test_the_readmes_analysis(tmp_path):
             file.mktree("Events", {"Muon_pt": "var * float64"}).extend({"Muon_pt": pt[1000 * i :][:1000]})
     (tmp_path / "analysis.py").write_text(analysis)
     start = start.partition("\n")[2].replace("--archive /data", "--archive data")
-    script = f"trap 'tess down --dir grid >&2' EXIT\n{{ {start} }} >&2\n$CONDA_PREFIX/bin/python analysis.py"
+    script = (
+        f"trap 'tess down --dir grid >&2; rm -rf grid' EXIT\n{{ {start} }} >&2\n$CONDA_PREFIX/bin/python analysis.py"
+    )
     env = os.environ | {"CONDA_PREFIX": sys.prefix}
     printed = subprocess.check_output(["sh", "-ec", script], cwd=tmp_path, env=env, text=True)
     assert printed.strip() == str(np.histogram(ak.flatten(pt).to_numpy(), bins=50, range=(0, 100))[0])
