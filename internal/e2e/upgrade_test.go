@@ -113,6 +113,15 @@ func testUpgrade(t *testing.T, commit string) {
 		g.Eventually("the job has saved and let go", func() bool { return status(t, g.Grid, halfway).GetQueued() == 1 })
 		// These wait in the queue through the upgrade. Release 0.4 would have pasted the job's number into the second, as code.
 		plain, doubtful := g.Run("submit", "--", "sh", "-c", "echo {job}"), g.Run("submit", "--", "sh", "-c", "job=mine; echo ${job}")
+		prints := map[string]string{plain: "0", doubtful: "mine"}
+		if commit == release06 { // whose tasks may have braces that have since been given a meaning
+			const text = "an f-string has {seed}, {seeds}, {seed:d} and {meta.year} in it"
+			prints[g.Run("submit", "--", "echo", text)] = text
+			prints[g.Run("submit", "--input-task", plain, "--glob", "stdout", "--", "echo", text)] = text
+			prints[g.Run("merge", g.Run("submit", "--output", "out", "--", "touch", "out"), "--output", "out", "--", "sh", "-c", `cat {parts} >{output}; echo "$0"`, text)] = text
+			labelled := g.Run("submit", "--each", "seed=7", "--", "echo", "{seed}")
+			prints[g.Run("submit", "--input-task", labelled, "--glob", "stdout", "--", "echo", "it is {seed} here")] = "it is 7 here"
+		}
 		next := 1 // it may have run on each pilot before that was stopped
 		for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(halfway, 10, 64)), "") {
 			for _, a := range must(job, err).GetAttempts() {
@@ -143,7 +152,7 @@ func testUpgrade(t *testing.T, commit string) {
 			now.Eventually("the doubtful task is held", func() bool { return status(t, now, doubtful).GetHeld() == 1 })
 			now.Run("release", doubtful)
 		}
-		for task, want := range map[string]string{plain: "0", doubtful: "mine"} {
+		for task, want := range prints {
 			now.Run("wait", task)
 			if got := now.Run("logs", "--stdout", task+".0"); got != want {
 				t.Errorf("task %s printed %q, not %q", task, got, want)

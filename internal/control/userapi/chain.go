@@ -69,7 +69,8 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 			warnings = append(warnings, doubtOutput(v, name)...)
 		}
 	}
-	t.info.Unplanned, t.info.StrictPlan, t.info.Sources = true, true, spec.GetInputTasks()
+	t.planLater(svc.Known)
+	t.info.Sources = spec.GetInputTasks()
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return nil, err
 	}
@@ -77,9 +78,6 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 		if err := t.readDatasets(further); err != nil {
 			return nil, err
 		}
-	}
-	if split.Seeded(spec, nil) { // unless the outputs have such a label
-		t.info.Seeds = newSeeds()
 	}
 	return warnings, t.add(&queue.Plan{})
 }

@@ -198,7 +198,8 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			return err
 		}
 		if status.GetState() != queue.Done {
-			t.info.Awaits, t.info.Unplanned, t.info.StrictPlan = t.info.GetSources(), true, true
+			t.planLater(svc.Known)
+			t.info.Awaits = t.info.GetSources()
 			t.info.BorrowsFiles = req.GetBundle() == nil
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
@@ -243,6 +244,7 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 	if err != nil || t.lenient() {
 		return err
 	}
+	t.keepText(variants.List)
 	return split.CheckBraces(t.info.GetSpec(), variants.List)
 }
 

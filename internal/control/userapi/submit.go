@@ -308,6 +308,11 @@ func untilDone(ctx context.Context, emit func(*queue.Plan) error) func(*queue.Pl
 
 func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
 	in.BracesAreText = t.lenient()
+	var variants []*catalog.Variant
+	for _, set := range in.Sets {
+		variants = append(variants, set.Variants...)
+	}
+	t.keepText(variants)
 	if program := t.info.GetSpec().GetProgram(); program.GetSample() != 0 {
 		program.SampleStretches = split.SampleStretches(in)
 	}

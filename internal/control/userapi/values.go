@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/syntax/units"
@@ -65,6 +66,21 @@ func needNights(spec *api.TaskSpec) {
 }
 
 func newSeeds() *api.Seeds { return &api.Seeds{Key: rand.Uint64()} }
+
+// planLater marks a task whose jobs are known only when it starts. Its seeds also record that it was accepted when those had a meaning.
+func (t *draft) planLater(known func(uint32) bool) {
+	t.info.Unplanned, t.info.StrictPlan = true, true
+	if known(queue.Nights) || split.Seeded(t.info.GetSpec(), nil) {
+		t.info.Seeds = newSeeds()
+	}
+}
+
+// keepText lets the braces of a task that has waited since before then mean what they meant.
+func (t *draft) keepText(variants []*catalog.Variant) {
+	if t.info.GetUnplanned() && t.info.GetSeeds() == nil {
+		split.KeepText(t.info.GetSpec(), variants, t.lenient())
+	}
+}
 
 // seed makes room for the seeds of a new job, if it takes any. A retry's jobs keep theirs, so that running
 // a step again does not pick the random numbers that let it pass.
