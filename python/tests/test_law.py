@@ -68,6 +68,7 @@ class Sum(law.Task):
 def law_run(tmp_path):
     (tmp_path / "work").mkdir()
     (tmp_path / "work/tasks.py").write_text(TASKS)
+    (tmp_path / "README").touch()  # beside the store, and no job's business
 
     def run(*arguments, **env):
         path = os.pathsep.join([str(tmp_path / "work"), *sys.path])

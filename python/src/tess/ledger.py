@@ -20,6 +20,8 @@ _STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
 _MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
 # Packages look for these whatever their caller does.
 _PROBED = re.compile(r"/(\.[^./][^/]*|__pycache__|matplotlibrc|rootlogon\.(C|py)|pyproject\.toml|setup\.cfg)(?=/|$)")
+# These list a folder for a pattern, a module or a mount, and not for all that is in it.
+_SEARCHERS = re.compile(r"glob |tess\.places |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)")
 
 
 class Ledger:
@@ -66,7 +68,7 @@ class Ledger:
         elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
             folder, caller = os.path.abspath(os.fsdecode(arguments[0] or ".")), sys._getframe(1)
             asker = f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"
-            is_search = re.match(r"glob |pathlib\S* _scandir|\S*importlib\S* (_fill_cache|children)", asker)
+            is_search = _SEARCHERS.match(asker)
             self._searched.add(self._at_home(folder)) if is_search else self._records.add(("l", folder))
 
     def find_spec(self, name: str, path: Sequence[str] | None, _target: object = None, /) -> None:
