@@ -27,6 +27,27 @@ Four stretches in a row are needed, so that a frozen observer blames nobody. An 
 | A store was slow only once it had lost a race, and was tried again by real uploads | 51 s against 34 s dead, on a busy machine. Uploads of 200 kB are never late, and each trial holds a pilot's queue. | Every upload is timed, and samples keep the store at rest: 34 s against 32 s. The two were not measured apart. |
 | A cache stepped aside if a peer found it slow, unless it sent over 20 MB/s | With every link at 2 MB/s, one of two healthy caches stood aside for two thirds of the time. | The accuser must get four times as much elsewhere as the cache sends to all, and takes it back on a good sample. None stood aside. |
 | A cache compared one sample of its way in with a peer's earlier fetches | A healthy cache stepped aside in a replay of `night`. | Its peers take the same sample at the same time. |
-| Waits for an origin's archive did not count | An origin with a slow disk was never named. | They count once they are over, so that no recall from tape is started twice. |
+| Waits for an origin's archive did not count | An origin with a slow disk was never named. | They count once they are over, so that one recall from tape condemns nobody. |
+| Samples were limited by time | On a replay's links of 240 kB/s they took a quarter of what origins sent, and the checker objected. | Those that show nothing get a 64th of the bytes fetched. With proofs and TLS, 4 to 8% is unlogged. |
+| Uploads were timed as their bytes left | Behind one full link, each healthy store was named for two thirds of the time: one just begun looked fast. | They count when they end. None was named. |
 
 Saves and the planner's choice of lenders keep their own rules. Both are deadlines or plans, and neither holds a verdict.
+
+## Figures
+
+One region of 32 slots ran 480 jobs of 2 s, each reading a cold MB and writing 200 kB, with a lease of 6 s. One server was killed, held to 0.5 MB/s (a relay to 10 kB/s), given 1 s for each disk call, or stopped for 99% of the time.
+The 32 cores were shared, at loads of 85 to 300. These are the seconds of the last run of each; every output was right, and origins sent at most 1.01 times the data.
+
+| Server | Dead | Link | Disk | CPU | Before this work |
+|---|---|---|---|---|---|
+| Cache | 55 | 59 | 56 | **58 jobs in 100 s** | 70 jobs in 75 s, for link and disk |
+| Origin | 36 | 37 | 37 | 40 | 67 jobs in 75 s, for link |
+| Store | 34 | 34 | 40 | 34 | 37, for link |
+| Relay | 34 | 36 | | 34 | 35 and 40, against 32 |
+
+With no fault it took 33 s before and after, and about the same CPU.
+
+**Misses.** The starved cache took 41 to 58 s at loads up to about 150, and 85 s or more at most higher ones, where its peers' samples are slow too. On earlier builds the origin's disk usually took 1.2 to 1.3 times as long as dead.
+Once it left one job waiting for over 80 s. That did not recur in nine runs, and I did not find the cause. Waits for a slow origin's archive now end with the verdict, which is a guess at it.
+
+With every link slow, or every server starved, no cache stepped aside. Single callers still found some server slow for up to a third of the time, and at loads near 300 for most of it. That costs warnings.

@@ -138,14 +138,14 @@ func (r *race) run(ctx context.Context, others []*api.Node) ([]byte, error) {
 			end()
 		}
 	})
-	_, timing := r.Paces.Time(ctx, r.store.GetName(), r.rank(r.store), nil)
-	r.progress.timing = timing
-	timing.Resume()
 	answer, err := r.Send(ctx, r.store, r.progress)
-	if _ = timing.End(err); late.Stop() {
+	read, took := r.progress.state()
+	if err == nil { // not before, since sockets take the first megabytes at once
+		r.Paces.Note(r.store.GetName(), r.rank(r.store), outlier.Of(took, read))
+	}
+	if late.Stop() {
 		return answer, err
 	}
-	read, took := r.progress.state()
 	if stopLooking(); err == nil {
 		end()
 	}
@@ -268,7 +268,6 @@ type Progress struct {
 	took    time.Duration
 	since   time.Time // the end of the last read
 	reading bool
-	timing  *liveness.Timing // set before the transfer starts
 }
 
 func newProgress() *Progress { return &Progress{since: time.Now()} }
@@ -294,9 +293,7 @@ func (p *Progress) Aside(wait func()) {
 	p.mu.Lock()
 	p.took, p.reading = p.took+time.Since(p.since), true
 	p.mu.Unlock()
-	p.timing.Pause(0)
 	wait()
-	p.timing.Resume()
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.since, p.reading = time.Now(), false
@@ -316,10 +313,7 @@ type progressReader struct {
 }
 
 func (r progressReader) Read(b []byte) (n int, err error) {
-	r.Aside(func() {
-		n, err = r.ReadCloser.Read(b)
-		r.timing.Pause(int64(n))
-	})
+	r.Aside(func() { n, err = r.ReadCloser.Read(b) })
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.read += int64(n)

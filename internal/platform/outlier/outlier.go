@@ -161,6 +161,8 @@ func (m *member) digest(now time.Duration, r Rule) {
 	case m.verdict == Slow && (full || m.open.Calls > 0):
 		if m.open.Over(r.Floor) && m.open.behind(m.bar, Factor/2) {
 			m.until = min(max(m.until, now+sampleLasts*r.Window), m.since+longestRest*r.Window)
+		} else if !m.open.worked() {
+			return // the sample goes on
 		}
 	case !full:
 		return

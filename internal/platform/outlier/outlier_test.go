@@ -176,3 +176,11 @@ func TestTheEndOfALongCallDoesNotClearAMember(t *testing.T) {
 		t.Error("calls of twice the floor were not slow")
 	}
 }
+
+func TestASampleThatOutlastsALookCountsWhole(t *testing.T) {
+	var b bench
+	b.Condemn(0, outlier.Rule{Window: window}, "a", 1, outlier.Of(time.Minute, 0), outlier.Of(look, 0))
+	if slow := b.run(100, paces{"a": serving(1, 0)}); slow != 100 {
+		t.Errorf("it was slow at %d looks of 100", slow)
+	}
+}

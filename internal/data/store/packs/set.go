@@ -119,7 +119,7 @@ func (s *Set) roomiest(key string, size int64, mode Mode) *disk {
 		return nil
 	}
 	roomy = content.Rendezvous(content.Key(key), roomy, func(d *disk) (string, int64) { return d.Dir, room(d) })
-	return roomy[max(0, slices.IndexFunc(roomy, func(d *disk) bool { return s.paces.Verdict(d.Dir) != outlier.Slow }))]
+	return roomy[max(0, slices.IndexFunc(roomy, func(d *disk) bool { return s.paces.Verdict(d.Dir) == outlier.Sound }))]
 }
 
 // Sample implements Disks.
