@@ -48,3 +48,21 @@ but the slow runs stayed. An empty file had been first to reach the cache, and i
 Whole files would read least, but 1% of twelve files is no sample, and the scale would not be known. So every file gives its share. Ten stretches in each made a 1% sample
 take 25 s where all took 41 s: 180 calls at half a second. Stretches now come to about 32 in a task, and at least one in a file, which took 11 s on the same busy machine.
 The price is that a small dataset's sample changes when files join its task. Entry 0 is never taken, since a program would copy all of a file's sum of weights with it.
+
+## Against the aim
+
+`examples/benchmark/preview.py` has three datasets of six files, 3.6M events in all, and a function with 20 variations, on four slots. For a first look, other jobs hold every slot and one ends each second.
+All figures are from a shared 32-core machine. On a quiet one, six runs passed a limit of 100 s that I had set, and left no output; I do not know why they were slower there.
+
+| | `preview=False` | By default |
+|---|---|---|
+| First value, at a load of 40 to 70, over two versions | 3.6 s | 2.7, 3.7, 4.1 s |
+| First value, at a load of 220 | 5.1 s | 3.0, 5.1, 6.5 s |
+| Jobs' CPU, on two grids at once | 166, 158, 144 s | 172, 163, 157 s |
+| Wall time | 80, 70, 54 s | 79, 69, 61 s |
+| Calls of the function | 47, 47, 45 | 61, 57, 59 |
+| A trivial map, median of three | 1.7 s | 1.4 s |
+
+So the first value is within 5 s unless the machine is overloaded, and `preview` adds nothing to that: it gives the later values, and the spread. A look takes under 0.1 s.
+The cost is 3 to 9% of this small task, and misses the aim. It is some twelve more calls, so I expect under 2% from about ten core-minutes on these slots, but have not measured that.
+What one pilot learns of a call's fixed cost could be shared among datasets, which would spare about half of them.
