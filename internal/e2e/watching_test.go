@@ -53,6 +53,19 @@ func TestOperatorsSeeTheQueueSitesAndLastBackupWhoeverLeads(t *testing.T) {
 	if must(0, json.Unmarshal([]byte(g.Run("usage", "--json")), &site)); site.CPU < 0.5 || site.CPU > site.Useful-0.5 {
 		t.Errorf("a second of computing and one of sleep count as %+v", site)
 	}
+	busy := g.Run("submit", "--", "sh", "-c", "while :; do :; done")
+	g.Eventually("two seconds of computing", func() bool {
+		for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(busy, 10, 64)), "") {
+			if attempts := must(job, err).GetAttempts(); len(attempts) > 0 {
+				return attempts[0].GetUsage().GetCpuS() > 2
+			}
+		}
+		return false
+	})
+	g.Run("cancel", busy)
+	g.Eventually("a cancelled job's CPU time to count", func() bool {
+		return json.Unmarshal([]byte(g.Run("usage", "--json")), &site) == nil && site.CPU > 2.5
+	})
 	g.Run("submit", "--", "sleep", "600")
 	g.Run("submit", "--count", "7", "--require", "nowhere", "--", "true")
 	g.Run("hold", g.Run("submit", "--count", "3", "--require", "nowhere", "--", "true"))

@@ -29,7 +29,7 @@ func (c *Command) past06() bool {
 		c.GetSubmit().GetInfo().GetPriority() != 0 || c.GetControl().GetAction() == Control_ACTION_PRIORITISE ||
 		len(c.GetSubmit().GetInfo().GetRecipe()) > 0 ||
 		slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool {
-			return op.GetCause() != 0 || op.GetBind().Racer() || op.GetBind().GetToken() != "" || op.GetAdopt() != nil || len(op.GetReport().GetStored().GetRegions()) > 0
+			return op.GetCause() != 0 || op.GetBind().Racer() || op.GetBind().GetToken() != "" || op.GetAdopt() != nil || op.GetStay().GetCpuS() != 0 || len(op.GetReport().GetStored().GetRegions()) > 0
 		})
 }
 

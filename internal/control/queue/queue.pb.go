@@ -1599,6 +1599,7 @@ type Stay struct {
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	WallS         float64                `protobuf:"fixed64,3,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"`    // for how long it ran; 0 if it still does
 	SavedS        float64                `protobuf:"fixed64,4,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // how much of its job was saved by then
+	CpuS          float64                `protobuf:"fixed64,5,opt,name=cpu_s,json=cpuS,proto3" json:"cpu_s,omitempty"`       // that it had used when it was stopped with no report; the leader says so once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1657,6 +1658,13 @@ func (x *Stay) GetWallS() float64 {
 func (x *Stay) GetSavedS() float64 {
 	if x != nil {
 		return x.SavedS
+	}
+	return 0
+}
+
+func (x *Stay) GetCpuS() float64 {
+	if x != nil {
+		return x.CpuS
 	}
 	return 0
 }
@@ -5243,12 +5251,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"|\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x91\x01\n" +
 	"\x04Stay\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
 	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\x12\x17\n" +
-	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\"1\n" +
+	"\asaved_s\x18\x04 \x01(\x01R\x06savedS\x12\x13\n" +
+	"\x05cpu_s\x18\x05 \x01(\x01R\x04cpuS\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
 	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xf4\x01\n" +

@@ -30,6 +30,13 @@ func (s *step) stay(c *Stay) {
 		s.creditSaved(t, h, i, c.GetSavedS())
 	}
 	a, end := proto.CloneOf(h.GetRuns()[i].GetAttempt()), s.now
+	if cpu := h.GetRuns()[i].credible(c.GetCpuS()); cpu > 0 && a.GetUsage() == nil && s.Get(infoKey(id.GetTask()), info) {
+		payer := &task{Task: &Task{}, owner: s.user(info.GetUser())} // its own has left memory if it was cancelled
+		if groups := info.GetGroups(); len(groups) > 0 {
+			payer.Group = groups[0]
+		}
+		s.book(payer, a, &Account{CpuS: cpu})
+	}
 	if ran := c.GetWallS() * 1000; ran > 0 && ran < float64(end-a.GetStartedMs()) {
 		end = a.GetStartedMs() + int64(ran)
 	}

@@ -71,7 +71,7 @@ func (s *step) today(who *spender) *Account {
 
 func (s *step) charge(user *spender, bytes int64) { s.today(user).StoredBytes += bytes }
 
-func (a *Account) used() bool { return a.GetAttempts() > 0 || a.GetLentS() > 0 }
+func (a *Account) used() bool { return a.GetAttempts() > 0 || a.GetLentS() > 0 || a.GetCpuS() > 0 }
 
 func (a *Account) add(other *Account) {
 	a.UsefulS += other.GetUsefulS()
@@ -99,9 +99,9 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	}
 	cores := float64(max(run.GetResources().GetCores(), 1))
 	spent.UsefulS, spent.LostS = float64(useful*cores), float64((wall-useful)*cores) // the conversions forbid fused arithmetic, which differs by CPU
-	// No member of release 0.6, which counts none, can have records of this format. The sums are kept for good, so nonsense stays out.
-	if cpu := a.GetUsage().GetCpuS(); s.counters.GetVersion() >= formatPast06 && cpu > 0 && cpu < yearS*cores {
-		spent.CpuS = cpu
+	// No member of release 0.6, which counts none, can have records of this format.
+	if s.counters.GetVersion() >= formatPast06 {
+		spent.CpuS = run.credible(a.GetUsage().GetCpuS())
 	}
 	s.book(t, a, spent)
 	s.fileVisit(t.User, a)
@@ -115,6 +115,14 @@ func (s *step) book(t *task, a *api.Attempt, spent *Account) {
 
 // yearS is longer than any attempt runs.
 const yearS = 365 * 24 * 3600
+
+// credible keeps a pilot's nonsense out of sums that are kept for good.
+func (r *Run) credible(cpuS float64) float64 {
+	if cpuS > 0 && cpuS < yearS*float64(max(r.GetResources().GetCores(), 1)) {
+		return cpuS
+	}
+	return 0
+}
 
 // wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.
 func wallSeconds(a *api.Attempt) float64 {
