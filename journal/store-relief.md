@@ -5,3 +5,33 @@
 `TestFullStoresRaiseAnAlertAndCostNoTries` fills three stores of 10 MB, removes a task, lets a second finish, and wants the check to pass. It failed once in 30 to 150 runs on a busy machine, and once in 72 here.
 The stores ended with 23, 23 and 4 of the 50 copies. The alarm was true: an upload needs room on two stores, so the third's was of no use, and stayed so until somebody removed more.
 An operator meets the same state by following the alert's advice, and adding one store to full ones.
+
+## The cause
+
+The first guess was that chance had put most of the first task on one store. That was wrong: names decide, and the first task lay 19, 16 and 15 in the runs that were looked at.
+The skew arises after the removal. A store that has refused an upload for lack of room is tried last for four times a client's patience, by pilots and by its peers, and nothing tells them that it has room again.
+The held outputs all arrive within that time, and go to the two stores that had refused nothing, or refused earlier.
+
+| Copies of the second task on the first store, when it ended | Runs | Least | Runs with 10 or fewer |
+|---|---|---|---|
+| As it is | 90 | 5 | 17 |
+| With full stores never tried last | 45 | 11 | 0 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Never try a full store last | It removed the skew, above. But each upload would first ask a store that may be full for days. Nor does it help with a new store, or one that was away. |
+| Pass the check if any one store has room | Not tried: no upload would fit, and the check would say that all is well. |
+| Move copies | **Chosen.** It mends the state, however it came about. |
+
+A store over 90% sends copies to stores of its region, and then drops its own by the [protocol for surplus copies](../docs/storage.md#stores). So there is no new way to delete, and no new format.
+It goes down to 85%, and fills no other past 85%, so a copy does not come straight back. Staying in the region keeps moves off the links, and keeps true the regions that the commit recorded.
+
+With it all 90 runs passed. One reached 5, 23 and 23, and was at 8, 21 and 21 a second later. `TestOneEmptyStoreRelievesTwoFullOnes` makes the state on purpose.
+
+## Costs
+
+- A moved byte is sent once, and read through on each store that keeps it. Moves are not paced, like repair. They were not timed on large stores.
+- Which copies move depends on their names alone, so some will be of outputs that are about to be removed.
+- Whoever asks the stores one by one could miss an object if both its copies moved meanwhile. That needs four stores, and was not seen.
