@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -26,4 +27,18 @@ func TestACutDividesNoReusedInputAndLeavesNoPieceWithoutWork(t *testing.T) {
 			first = end
 		}
 	})
+}
+
+// One that is no number would stay in its region's sum, and so in the plan, which would then stage nothing for anyone.
+func TestTheTimeLeftIsANumberWhileAJobTakesReusedSteps(t *testing.T) {
+	g, r := NewGrid(nil), &Region{}
+	j := &Job{Task: &Task{}, Steps: Steps{End: 5, All: 5, CutFrom: 1, Share: 1, Sparse: true}, Inputs: []Input{{File: &File{Size: 1000}, First: 3, End: 4}}}
+	j.Need.Cores, g.Now = 1, 2
+	v := &Run{Job: j, Pilot: &Pilot{Shape: &Shape{}}}
+	v.Pilot.Shape.Region = r
+	for v.Step = 1; v.Step < j.End; v.Step++ {
+		if g.Review(v); math.IsNaN(r.running) || math.IsInf(r.running, 0) {
+			t.Fatalf("at step %d the region has %v core-seconds left", v.Step, r.running)
+		}
+	}
 }

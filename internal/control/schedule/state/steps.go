@@ -74,7 +74,11 @@ func byStep(inputs []Input) iter.Seq[[]Input] {
 
 // Part is the share of j's run time that the steps from first up to end are expected to take.
 func (j *Job) Part(first, end uint32) float64 {
-	return j.BytesOf(first, end) / max(j.BytesOf(j.Next, j.End), 1e-9)
+	part := j.BytesOf(first, end) / max(j.BytesOf(j.Next, j.End), 1e-9)
+	if j.Sparse && first < end { // reused steps read nothing, yet take some time, and callers divide by it
+		return max(part, 1e-6)
+	}
+	return part
 }
 
 // apart divides j's inputs into those of only some of the job's steps, which are in step order, and those after them that every step reads.
