@@ -96,7 +96,7 @@ func TestARaceOutlivesItsLeaderAndItsLoserIsStopped(t *testing.T) {
 	if resp := s.slow.succeed(s.first, "a", "b"); len(resp.Committed) > 0 {
 		t.Error("the loser is told that it has won")
 	}
-	s.expectCommitted(s.task, 2)
+	s.expectCommitted(s.task, b.Id.Attempt)
 }
 
 func TestARacerGivesWayToAWaitingJobUnderANewLeaderToo(t *testing.T) {
