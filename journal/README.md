@@ -88,6 +88,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Reaching grid storage](grid-storage.md)
 - [Hashing ahead of need](hashing-ahead.md)
 - [Slow is no worse than dead](slow-parts.md)
+- [Moving copies off nearly full stores](store-relief.md)
 
 ## Pilots and jobs
 
@@ -115,6 +116,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [What a trivial job costs](cost-of-a-job.md)
 - [Back ends for the sites that had none](back-ends.md)
 - [How a pilot gets its program](releases.md)
+- [What operators see](monitoring.md)
 
 ## Commands and clients
 
@@ -149,6 +151,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [The independent check of release 0.7](promises-0.7.md)
 - [An independent check of columns, streams and caches](promises-columns.md)
 - [An independent check of the promises about outputs](promises-outputs.md)
+- [An independent check of cuts, outages, demotion, slow servers and the upgrade](cuts-check.md)
 
 ## The code
 

@@ -24,5 +24,5 @@ leader is newer, and the leader refuses until `queue.Nights` and marks the task 
 format. A 0.6 pilot lends none, so no such job fits it.
 
 **Tested with** fake devices and a fake `nvidia-smi`, on a running grid, with real Apptainer.
-No machine with a GPU could be had in two tries, so **no CUDA program has run in the sandbox**. Whether the real driver is content
-with these three kinds of device file, and with the tracer and the seccomp filter, is the first thing to check on one.
+It then ran once on a real H200 with driver 580. A CUDA 13 kernel gave the right sum in each of three isolated, traced jobs, which took 0.36 to 0.41 s against 0.49 s for a first run outside.
+A job without `--gpus` found no device, though it set CUDA's variables. Several real devices, and a real one in an image, have not been tried.
