@@ -30,6 +30,10 @@ It goes down to 85%, and fills no other past 85%, so a copy does not come straig
 
 With it all 90 runs passed. One reached 5, 23 and 23, and was at 8, 21 and 21 a second later. `TestOneEmptyStoreRelievesTwoFullOnes` makes the state on purpose.
 
+The first version had both full stores choose the same objects, since both go through them by name. Neither then vouched for the other, and both waited a lease. A larger trial showed it: from 186, 186 and 0 copies, the check passed after 65 s (one run).
+Now an object's name gives it to one of its full holders, and that takes 3 to 4 s (three runs). In three more runs a store was killed and restarted eight times, at most 1.5 s apart, as the moves began. Every output was then right with one store down.
+A store whose pass has failed still waits a lease for the next.
+
 ## Costs
 
 - A moved byte is sent once, and read through on each store that keeps it. Moves are not paced, like repair. They were not timed on large stores.

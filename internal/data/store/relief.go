@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 )
@@ -53,6 +54,9 @@ func (r *relief) offer(ctx context.Context, o packs.Object, holders []*api.Node)
 	}
 	s := r.store
 	others := slices.DeleteFunc(slices.Clone(holders), func(n *api.Node) bool { return n.GetName() == s.Name })
+	if !hasTurn(r.view, s.self(), others, o.Key) {
+		return
+	}
 	for _, peer := range s.partners(o.Key) {
 		keepers := append(slices.Clip(others), peer)
 		if r.room[peer.GetName()] < max(o.Size, 1) || placement.Among(others, peer) || r.view.policy.Adds(keepers, s.self()) {
@@ -70,6 +74,12 @@ func (r *relief) offer(ctx context.Context, o packs.Object, holders []*api.Node)
 		})
 		return
 	}
+}
+
+// hasTurn gives an object to one of the holders that may be moving copies. If two moved theirs at once, neither would vouch for the other, and both would stay.
+func hasTurn(v *view, self *api.Node, others []*api.Node, object string) bool {
+	movers := slices.DeleteFunc(slices.Clone(others), func(n *api.Node) bool { return placement.SpaceOf(v.statuses[n.GetName()]).BelowRelief() >= 0 })
+	return content.Rendezvous(content.Key(object), append(movers, self), func(n *api.Node) (string, int64) { return n.GetName(), 1 })[0] == self
 }
 
 // wait returns the copies that have become surplus.

@@ -69,3 +69,19 @@ func TestAMoveKeepsCopiesAtTwoSitesAndInTheirRegion(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoFullStoresNeverChooseTheSameObject(t *testing.T) {
+	holders := []*api.Node{{Name: "a"}, {Name: "b"}}
+	full := &api.NodeStatus{UsedBytes: 92, FreeBytes: 8}
+	v, chosen := &view{statuses: map[string]*api.NodeStatus{"a": full, "b": full}}, map[bool]int{}
+	for job := range 100 {
+		object := fmt.Sprintf("task/1/%d/1/", job)
+		first := hasTurn(v, holders[0], holders[1:], object)
+		if chosen[first]++; first == hasTurn(v, holders[1], holders[:1], object) {
+			t.Errorf("both or neither would move %s", object)
+		}
+	}
+	if min(chosen[true], chosen[false]) < 30 {
+		t.Errorf("the turns are uneven: %v", chosen)
+	}
+}
