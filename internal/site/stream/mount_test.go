@@ -213,7 +213,22 @@ func TestAFreezeSpoilsARunThatMayHaveLostAReaderUnseen(t *testing.T) {
 		t.Run("", func(t *testing.T) {
 			onEachKernel(t, 100, time.Hour, func(b *mountedBench) {
 				b.cue = func() {
-					b.freeze()
+					if b.freeze(); strings.Contains(script, "<&-") { // the freeze lasts until the file has been closed
+						r := b.current()
+						thaw := func(at time.Time) (files int) {
+							r.mu.Lock()
+							defer r.mu.Unlock()
+							r.thawed = at
+							return r.files
+						}
+						thaw(time.Now().Add(time.Hour))
+						defer func() {
+							for thaw(time.Now().Add(time.Hour)) > 0 && r.ctx.Err() == nil {
+								time.Sleep(tick)
+							}
+							thaw(time.Now())
+						}()
+					}
 					_ = os.WriteFile(b.box.Work()+"/thawed", nil, 0o600)
 				}
 				b.prints(script, "")
