@@ -34,6 +34,8 @@ Losing racers are left out when it measures what a reclaim cost, or their bindin
 
 ## What a cut-off region still needs
 
+This was the plan. [The stock](stock.md) was built otherwise.
+
 A stock attempt can be an ordinary live attempt, beside which the centre binds a racer. Commit, cancel, hold, retry and restore then work as they do here. Three things are missing:
 
 - An attempt is bound to a pilot. A stock needs a region in its place, and its own number for each relay that may hand it out. The limit of four live attempts allows for two relays and the centre.

@@ -123,7 +123,7 @@ func TestARequestFromBeforeACutDropsNoHandout(t *testing.T) {
 }
 
 func TestAHandoutThatHangsIsRaced(t *testing.T) {
-	s := straggleAs(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 2, func(s straggler) *api.Binding {
+	s := straggleAs(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3, func(s straggler) *api.Binding {
 		b := s.handOut(s.task)
 		s.slow.until("it is adopted", holding(b), func(*api.SyncResponse) bool { return s.job(s.task).State == queue.Running })
 		return b
@@ -132,7 +132,5 @@ func TestAHandoutThatHangsIsRaced(t *testing.T) {
 	s.depose()
 	s.elect()
 	s.fallSilent()
-	s.eventually("the handout is given up", func() bool { fast.sync(holding(b)); return !s.runs()[0].Live() })
-	fast.succeed(b, "a", "b")
-	s.expectCommitted(s.task, 2)
+	fast.until("the racer, which cannot save, is stopped with it", holding(b), func(r *api.SyncResponse) bool { return len(r.GetStop()) > 0 })
 }

@@ -99,6 +99,9 @@ func (ss *Stocks) consider(j *state.Job) {
 	if !j.Untried || j.Express || g.Now-j.Entered < g.Config.Lease/4 || ss.owed > stockBurst || j.Stock == nil && u.Stocked >= g.MostRunning(u)-u.Running {
 		return
 	}
+	if float64(j.Length)*stockPerCore < graceLeases*g.Config.Lease { // their tickets would cost the leader a tenth of its speed, and last only moments
+		return
+	}
 	best, least := (*stock)(nil), api.CutLeases*g.Config.Lease+float64(j.Length)
 	if j.Stock != nil {
 		if j.Stock.Cores == 0 && g.Now < ss.of(j.Stock).since+graceLeases*g.Config.Lease { // it may be cut off, and not yet known to be

@@ -35,6 +35,7 @@ func TestAStockHasFourHoursOfJobsThatAreReadyThere(t *testing.T) {
 	warm := g.submit(Task{User: "u"}, untried(200, 1)...)
 	g.match()
 	g.submit(Task{User: "cold"}, untried(200, 2)...)
+	g.submit(Task{User: "trivial"}, many(200, Job{Untried: true, Estimate: 0.01})...)
 	g.submit(Task{User: "tried"}, many(200, reading(1))...)
 	g.submit(Task{User: "software", Software: gib}, untried(200, 1)...)
 	g.letPass(2)
