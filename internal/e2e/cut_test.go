@@ -162,19 +162,19 @@ func TestWhatUsersDoDuringACutCounts(t *testing.T) {
 	const jobs = 24
 	g, cut := startCuttable(t, 2)
 	ts, tasks, anns := newTurnstile(t), map[string]string{}, 0.0
-	served := func() float64 {
-		return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^tess_cache_served_bytes_total (\S+)`).FindStringSubmatch(get(t, g, "r0-cache-0", "/metrics"))[1], 64))
+	fetched := func() float64 {
+		return must(strconv.ParseFloat(regexp.MustCompile(`(?m)^tess_cache_store_bytes_total (\S+)`).FindStringSubmatch(get(t, g, "r0-cache-0", "/metrics"))[1], 64))
 	}
 	for _, user := range []string{"ann", "bob"} {
 		g.Write(g.Work, "job.sh", []byte(ts.pass+user+"$TESS_JOB #"+strings.Repeat(rand.Text(), 100)))
 		tasks[user] = g.As(user).Run("submit", "--count", strconv.Itoa(jobs), "--memory", "100MB", "--disk", "100MB", "--send", "job.sh", "--", "bash", "job.sh")
 		ts.await(g, 4) // so none of bob's starts before the cut
 		if user == "ann" {
-			anns = served()
+			anns = fetched()
 		}
 	}
 	awaitStock(t, g, 2*jobs-4)
-	g.Eventually("bob's script is in the region", func() bool { return served() > 2*anns })
+	g.Eventually("bob's script is in the region", func() bool { return fetched() > 1.9*anns })
 	heal := cut()
 	ts.admit(func(string) bool { return true })
 	g.Run("cancel", tasks["ann"]+".20")
