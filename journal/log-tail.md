@@ -31,6 +31,8 @@ the third's disk put back. The restore said that nothing was lost, and gave the 
 That has a price: **with one store of three up, users can do nothing, not even read.** Reading from a snapshot pinned at the last entry that two stores have would mend that, but a new leader has no such
 snapshot. It was not built. It also has a gain: a restore without one lost store is whole, and needs no clock.
 
+Reads go on until something is logged. A quiet grid logged the sites' lent hours once a lease, which stopped them, and failed a test of draining whenever it ran across that tick. Those hours now wait while the stores could not keep them.
+
 ## What else went wrong
 
 - **The log filled the stores**, found by the same tester. Room was kept free of outputs, but nothing stopped the queue from growing into it, and then no `rm` could be confirmed. Stores now say when they are short, and new work is refused.

@@ -35,6 +35,8 @@ type Config struct {
 	Known  func(addition uint32) bool // whether every matchmaker knows an addition to the log
 	// Kept, if set, returns once a restore would bring back all that has been read from the log.
 	Kept func(context.Context) error
+	// Unkept, if set, reports whether the stores could not keep a new entry. Nothing could be read after one, so what can wait does.
+	Unkept func() bool
 }
 
 // Service implements the Dispatch, Stocks, Warmth and Demand services.

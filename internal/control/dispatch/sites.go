@@ -57,7 +57,7 @@ func (s *site) problem() string {
 }
 
 func (ss *sites) sweep() {
-	logLent := ss.now >= ss.nextLent
+	logLent := ss.now >= ss.nextLent && (ss.Unkept == nil || !ss.Unkept())
 	if logLent {
 		ss.nextLent = ss.now + ss.lease()
 	}

@@ -148,6 +148,13 @@ func (s *Service) Stalled() error {
 	return o.stalled()
 }
 
+// Unkept reports whether the stores could not keep a new entry, though they may have all so far.
+func (s *Service) Unkept() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.office != nil && s.office.ledger.GetRequired() && s.office.stalled() != nil
+}
+
 // Room refuses new work while the stores have little room for the log. With none, not even a removal of outputs could be confirmed.
 func (s *Service) Room() error {
 	s.mu.Lock()

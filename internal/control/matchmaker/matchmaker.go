@@ -97,7 +97,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
-	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await})
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})
 	dispatcher.Mount(handle)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
