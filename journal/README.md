@@ -26,6 +26,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [A price for each scarce thing](prices.md)
 - [A budget that follows the plan](shared-budget.md)
 - [Stragglers](stragglers.md)
+- [What ends the heavy night](heavy-tail.md)
 
 ## The queue and the matchmakers
 
@@ -55,6 +56,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Progress, and the time left](progress.md)
 - [Reusing steps](reuse.md)
 - [A leader with a slow link](slow-leader.md)
+- [A region's stock, and reports that outlive the centre](stock.md)
 
 ## Caches, origins and stores
 
@@ -152,6 +154,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [An independent check of columns, streams and caches](promises-columns.md)
 - [An independent check of the promises about outputs](promises-outputs.md)
 - [An independent check of cuts, outages, demotion, slow servers and the upgrade](cuts-check.md)
+- [An independent check of a whole analysis](analysis-check.md)
 
 ## The code
 
