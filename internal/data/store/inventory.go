@@ -40,7 +40,8 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
 		Generation: s.generation()}
-	if r.URL.Query().Has("mend") {
+	// A store that is about to drop its copies may be the only one to know what they still lack.
+	if r.URL.Query().Has("mend") || r.URL.Query().Has("verify") {
 		s.hint(ids)
 	}
 	if r.URL.Query().Has("surplus") {
