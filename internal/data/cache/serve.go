@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"connectrpc.com/connect"
 
@@ -13,6 +14,7 @@ import (
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // authorize checks that the input's token may read its file, and reports whether it is another cache's.
@@ -62,7 +64,7 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	}
 	want, known := c.relogged.content(entry)
 	if !known {
-		waiting, stop := c.waiting(ctx, reply)
+		waiting, stop := c.waiting(ctx, reply, nil)
 		want, err = c.awaitRelogged(waiting, entry)
 		if stop(); err != nil {
 			return err
@@ -80,13 +82,14 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 // sendBlocks sends a reading's blocks, as they come.
 func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply, peer bool) error {
 	var waiting context.Context
+	var sends atomic.Int64
 	stop := func() {}
 	defer func() { stop() }()
 	wait := func() context.Context {
 		if waiting == nil {
 			ctx, giveUp := context.WithCancelCause(ctx)
 			unwatch := r.file.Watch(giveUp)
-			ctx, end := c.waiting(ctx, reply)
+			ctx, end := c.waiting(ctx, reply, &sends)
 			waiting, stop = ctx, func() { unwatch(); end(); giveUp(nil) }
 		}
 		return waiting
@@ -98,6 +101,7 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 			reply.Begin(r.file.Content(), r.file.Key(), r.missed)
 		}
 		err := reply.Send(records)
+		sends.Add(1)
 		if size := content.Bytes(r.entry.GetSize(), records.First, records.End); err == nil {
 			if c.counters.sent.Add(size); !peer {
 				c.counters.served.Add(size)
@@ -123,12 +127,16 @@ func (c *Cache) sendBlocks(ctx context.Context, r *reading, reply *sealed.Reply,
 }
 
 // waiting starts a reply's heartbeats. They end when this cache steps aside, and the context's cause then says why.
-func (c *Cache) waiting(ctx context.Context, reply *sealed.Reply) (_ context.Context, stop func()) {
+// A stranded cache may be the region's last, and reach other sources. So a reader that still comes is kept for as long as sends, if not nil, rises.
+func (c *Cache) waiting(ctx context.Context, reply *sealed.Reply, sends *atomic.Int64) (_ context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	well := c.fitness.whileWell()
-	unwatch := context.AfterFunc(well, func() { cancel(context.Cause(well)) })
-	if well.Err() != nil {
-		cancel(context.Cause(well))
+	if why := context.Cause(well); errors.Is(why, content.ErrAside) {
+		watchdog := liveness.Watch(cancel, liveness.Limit{After: c.originPatience(), Others: sends, Err: why})
+		return reply.Waiting(ctx), func() { watchdog.Stop(); cancel(nil) }
+	} else if why != nil {
+		cancel(why)
 	}
+	unwatch := context.AfterFunc(well, func() { cancel(context.Cause(well)) })
 	return reply.Waiting(ctx), func() { unwatch(); cancel(nil) }
 }

@@ -87,7 +87,7 @@ func (c *Cache) serveSite(ctx context.Context, req *api.ReadRequest, reply *seal
 	if err := cmp.Or(checkSize(in.GetFile()), checkRange(in.GetFile(), req.GetFirst(), req.GetCount())); err != nil {
 		return err
 	}
-	_, stop := c.waiting(ctx, reply)
+	_, stop := c.waiting(ctx, reply, nil)
 	want, err := c.site.admit(c.life, in, req.GetFirst())
 	if stop(); err != nil {
 		return err

@@ -148,9 +148,32 @@ func TestACacheThatNoOtherCanReplaceWaitsForItsOrigin(t *testing.T) {
 			r.settle()
 			r.client.GiveUp = c.patience()
 			defer time.AfterFunc(3*cutLooks*c.patience(), func() { cut.Store(false) }).Stop()
+			well := c.fitness.whileWell()
 			r.read(r.add(block))
+			if grid.dead == 0 { // otherwise it cannot tell its peer's death from a cut
+				must(t, context.Cause(well))
+			}
 		})
 	}
+}
+
+func TestTheLastCacheServesWhatItCanThoughItHasSteppedAside(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 1, 1<<30)
+	r.caches["c0"].stop()
+	clear(r.caches)
+	c, _ := r.startCutOff("cut", r.origins[0])
+	r.settle()
+	held, cold := r.add(9*block), r.add(9*block)
+	r.read(held)
+	c.ways.suspects.Store("o0", 0)
+	r.awaitProblem(c, "nor any other cache")
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for range 2 {
+		must(t, r.try(ctx, r.client, held, 0, 9*block))
+		must(t, r.try(ctx, r.client, cold, 0, 9*block))
+	}
+	r.wantSent(0, held, cold)
 }
 
 func TestOneCachesRefusalEndsNoReadThatAnotherServes(t *testing.T) {
@@ -189,4 +212,20 @@ func TestManySilentSourcesDoNotDelayARead(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), origins*minOriginPatience/2)
 	defer cancel()
 	must(t, r.try(ctx, r.client, f, 0, block))
+}
+
+// Looking at so many in turn would take several times as long as the test waits.
+func TestManySilentSourcesDoNotDelaySteppingAside(t *testing.T) {
+	r := newRegion(t, shortLease, 20, 1, 1<<30)
+	c := r.startBehind("cut", func(address string) bool {
+		if address != r.Matchmaker.Address {
+			<-t.Context().Done()
+		}
+		return address == r.Matchmaker.Address
+	})
+	r.settle()
+	for _, o := range r.origins {
+		c.ways.suspects.Store(o.node.Name, 0)
+	}
+	r.awaitProblem(c, "nor any other cache")
 }
