@@ -40,6 +40,10 @@ func (j *Job) Reusable(revoked []string) (winner *api.Attempt, m Makers) {
 	if j.Output() == nil || j.History.GetDropped() || len(j.Earlier) >= maxRuns { // a full history may have forgotten some
 		return nil, m
 	}
+	// A handout goes on from the saves of all that its relay knew. The leader never hears of some, if that relay's ledger is lost.
+	if (j.Saves || len(j.Task.Info.GetSpec().GetProgram().GetMerge()) > 0) && slices.ContainsFunc(j.Earlier, (*Run).Handout) {
+		return nil, m
+	}
 	m = Makers{Tokens: slices.Clone(j.Plan.GetReusedTokens()), Personal: j.Plan.GetReusedPersonal()}
 	for _, run := range j.Earlier {
 		m.Tokens, m.Personal = append(m.Tokens, run.GetToken()), m.Personal || run.GetPersonal()

@@ -29,3 +29,21 @@ func TestOnlyALoggedStocksHandoutsAreAdopted(t *testing.T) {
 		t.Error("a new ticket did not commit")
 	}
 }
+
+// The handout may have gone on from the save of another, which only a ledger knew of that has since been lost.
+func TestAJobThatAHandoutMayHaveResumedIsNotReused(t *testing.T) {
+	for program, want := range map[*api.Program]bool{{}: true, {Checkpoint: "state"}: false, {Slices: 2}: false, {Merge: []string{"cat"}}: false} {
+		m, info := newMember(t), newInfo("ann", 1)
+		info.Spec.Program = program
+		task := m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).ID
+		m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0}}}}}})
+		id := api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, 7)
+		run := bindOp(id, 1).GetBind()
+		run.Token = "sound"
+		m.do(batchCommand(0, &Op{Adopt: &Adopt{Run: run, Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 1)}}}))
+		j := m.job(task, 0)
+		if winner, _ := j.Reusable([]string{"revoked"}); j.State != Committed || (winner != nil) != want {
+			t.Errorf("with %v the job is %s, and reusable: %v", program, j.State, winner != nil)
+		}
+	}
+}
