@@ -100,3 +100,29 @@ func TestALongJobWhoseSavesAreTooLargeLeavesAReclaimableMachineAndSaysSo(t *test
 			strings.Contains(why, "the saves of 1 are not being kept") && strings.Contains(why, "1 of 2 pilots may be reclaimed")
 	})
 }
+
+func TestASaveOfOverATwentiethOfEachStoreOutlivesAReclaim(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Pilots, shape.CacheSize = 1, 16<<20
+	g := gridtest.Start(t, shape)
+	restart := func(name string, flags ...string) {
+		g.Signal(name, syscall.SIGTERM)
+		g.Wait(name)
+		if err := g.Start(name, flags...); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{"store-0", "store-1", "store-2"} {
+		restart(name, "--size=100MB")
+	}
+	g.Eventually("the check passes", func() bool { return checkPasses(g) })
+	task := g.Run("submit", "--checkpoint", "state", "--save-every", "2s", "--", "sh", "-c",
+		`[ $TESS_ATTEMPT = 1 ] || [ ! -e state ] || exec wc -c <state; echo ran as $TESS_ATTEMPT; trap 'head -c 6000000 /dev/urandom >state; exit 85' TERM; sleep 600 & wait`)
+	g.Eventually("two stores have its save", func() bool { return len(savesIn(g, "store", "checkpoints-kept", task)) >= 2 })
+	restart("r0-pilot-0")
+	g.Run("wait", task, "--timeout", "2m")
+	if got := g.Run("logs", "--stdout", task+".0"); !strings.HasPrefix(got, "ran as 1") || !strings.HasSuffix(got, "6000000") {
+		t.Errorf("it printed %q", got)
+	}
+}

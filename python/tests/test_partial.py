@@ -74,7 +74,8 @@ def test_a_sample_is_fixed_and_says_that_it_is_one(grid, tmp_path):
         manifest = apart.get(tmp_path)
         assert whole.partial() == (taken, pytest.approx(0.1))
     assert len(set(taken)) == ALL // 10
-    assert {(number - 1000) // 500 for number in taken} >= set(range(5))
+    eighths = [(number - 1000) * 8 // 2500 for number in taken]  # of the largest file, which has a stretch in each
+    assert [eighths.count(i) for i in range(8)] == pytest.approx([250 / 8] * 8, abs=2)
     assert manifest["sampled"] and not manifest["complete"] and manifest["left_out"][0]["sample"] == 0.1
 
 

@@ -54,6 +54,12 @@ func TestFigures(t *testing.T) {
 			s.spec.Needs = &api.Needs{EstimateS: 400}
 			s.add(queue.Running, 1, nil)
 		}},
+		{"a short job says nothing of long ones", "0.33 unknown", nil, func(s *scene) {
+			s.status.Total, s.status.Committed, s.status.CommittedWallS = 3, 1, 1
+			s.add(queue.Committed, 1, nil)
+			s.add(queue.Running, 1, nil)
+			s.add(queue.Running, 1, nil)
+		}},
 		{"a few jobs stand for a large task", "0.20 700 1", nil, func(s *scene) {
 			s.exact, s.status.Total, s.status.Committed, s.status.CommittedWallS, s.status.Queued = false, 1000, 200, 200*200, 600
 			s.add(queue.Running, 200, nil)

@@ -78,11 +78,11 @@ func TestAYoungGridCopiesOnlyWhatItIsAskedFor(t *testing.T) {
 	g.Ahead().Used(1, reading(span(0, 24)...).Inputs, 0)
 	g.Ahead().Added(reading(span(100, 124)...).Inputs, 24*gib, 0)
 	g.Ahead().Asked(reading(200).Inputs, gib, 0)
-	staged := g.idleFor(day / 5)
+	staged := g.idleFor(0.45 * day)
 	if got := filesOf(slices.Concat(staged["a"], staged["b"])); !slices.Equal(got, []uint64{200, 200}) {
 		t.Errorf("ordered %v", staged)
 	}
-	if staged := g.idleFor(day / 2); len(staged["a"]) != 24 || len(staged["b"]) != 48 {
+	if staged := g.idleFor(day / 5); len(staged["a"]) != 24 || len(staged["b"]) != 48 {
 		t.Errorf("once it had some history, it ordered %v", staged)
 	}
 }

@@ -120,3 +120,16 @@ func TestOrphanWithNothingLeavesByItsIdleLimit(t *testing.T) {
 	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: time.Second})
 	must(t, s.silence())
 }
+
+func TestOrphanLeavesOnlyAfterHoldingItsResult(t *testing.T) {
+	s := newScript(t, 0.4, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+	c := s.next()
+	began := time.Now()
+	c.bind(s.binding(0, "ada", "echo result"))
+	if err := s.silence(); err == nil || !strings.Contains(err.Error(), "no word from the grid") {
+		t.Errorf("left with %v", err)
+	}
+	if stayed := time.Since(began); stayed < 240*400*time.Millisecond {
+		t.Errorf("gave up a result only %v after its job began", stayed)
+	}
+}
