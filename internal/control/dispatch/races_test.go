@@ -97,6 +97,12 @@ func TestARaceOutlivesItsLeaderAndItsLoserIsStopped(t *testing.T) {
 		t.Error("the loser is told that it has won")
 	}
 	s.expectCommitted(s.task, b.Id.Attempt)
+	for _, run := range s.runs() {
+		a := run.Attempt
+		if n := a.Id.Attempt; n != s.first.Id.Attempt && n != b.Id.Attempt && (n > b.Id.Attempt || a.Outcome != api.Outcome_OUTCOME_LOST) {
+			t.Errorf("no lease that ran out before the race explains %v", a)
+		}
+	}
 }
 
 func TestARacerGivesWayToAWaitingJobUnderANewLeaderToo(t *testing.T) {

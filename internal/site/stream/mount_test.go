@@ -239,3 +239,11 @@ func TestAFreezeSpoilsARunThatMayHaveLostAReaderUnseen(t *testing.T) {
 		})
 	}
 }
+
+func TestACloseThatWaitedForAFrozenPilotSpoilsTheRun(t *testing.T) {
+	var got error
+	r := &run{ctx: t.Context(), files: 1, ticked: time.Now().Add(-time.Hour), failed: func(err error) { got = err }}
+	if r.noteFile(nil, -1); !errors.Is(got, ErrGaveUp) {
+		t.Errorf("the run heard %v", got)
+	}
+}
