@@ -22,3 +22,11 @@ The leader drops it only if another cache of the region still reports.
 
 A detour's bytes cross the region's network twice and are encrypted twice; I did not measure its speed. Caches of release 0.6 offer none, so during an upgrade a cut-off cache with only such peers waits.
 A way that connects and then carries nothing gets no detour.
+
+## The last cache fetched nothing for its readers
+
+The first version refused every wait at once. So with one of two caches dead and one origin down, no cold block could be read from the other origin either. Staging still worked, which hid it from plain jobs.
+The assertion that such a cache stays had been dropped from its test. An independent model reviewer put it back, and then saw `tess cat` hang for all of 20 s on a real grid.
+
+Such a cache now keeps a reader for as long as a block comes within each quarter of a lease, and the same read takes under a second. A reader of a cache that really is cut off loses that time before it turns to another; the case of 2011 still takes 2.4 leases.
+Going by the leader's word that the cache is the last was not built, since it would fail with no leader.

@@ -74,3 +74,9 @@ A first figure of 49 s came from the benchmark's own 8 MB of block cache.
 - Every job whose files have shifted runs its merge again.
 - A job that failed has committed nothing, so its finished steps are not reused.
 - Retiring a stolen key does not distrust what was made with it. Revoking the tokens does.
+
+## Makers that no history names
+
+A handout goes on from the saves of all that its relay's ledger names. If that ledger is lost, the leader hears only of the last, and the earlier tokens could be revoked with no effect on reuse.
+An independent model tester found this by reading; it was not reproduced on a grid. A job that can save and has had a handout is now not reused, which costs one more run of it.
+Having each save name its makers would be exact, but needs a new format for a rare gain.
