@@ -39,3 +39,33 @@ A store whose pass has failed still waits a lease for the next.
 - A moved byte is sent once, and read through on each store that keeps it. Moves are not paced, like repair. They were not timed on large stores.
 - Which copies move depends on their names alone, so some will be of outputs that are about to be removed.
 - Whoever asks the stores one by one could miss an object if both its copies moved meanwhile. That needs four stores, and was not seen.
+
+## An independent check
+
+An independent model tester held moves to these promises. A committed output stays, whole and unchanged, until its owner removes it. It outlives any one disk or site, lost or rolled back.
+A read never gives wrong bytes. When `tess grid --check` passes, every output has its copies, at two sites.
+
+**One was broken.** While the only other site is full, an output lands on two central stores of one site. Only the store that took the upload notes that it lacks a second site.
+If that store then moved its copy to a third at the same site, the note went with the copy. Nothing made up for it until the next survey, which needs a store to restart, join or leave.
+This was found by reading. On a running grid, 3 of 80 outputs then stayed at one site after the other had room again, and the check passed.
+
+A store that is asked to vouch for a copy now counts that object's copies too, which costs one more round of questions for each batch. The same trial then left none of 80 (one run each).
+Refusing such moves was not tried: it would leave the store full, and would not cover the dropping of ordinary surplus copies. `TestAMovedObjectStillGetsItsSecondSite` failed in four of four runs without the fix.
+
+**Faults found nothing more.** Three grids ran before the fix, and three after it with four times as much stored: five stores at three sites, five at two sites with three copies, and four regional stores with two central ones.
+Six users wrote, fetched and removed outputs of 3 to 600 kB throughout. In each round two stores were restarted with sizes that made them 92 to 99% full. As soon as a new copy appeared, or after 8 s, a holder was killed, paused or cut off, or the leader was killed.
+In most rounds a holder also lost its disk, or got back the one from before the moves. Copies were counted from the bytes on the disks, with all stores stopped: just before each fault, and when the check next passed. The count noticed a planted loss.
+
+| | Before | After |
+|---|---|---|
+| Rounds, and those in which a new copy appeared | 24, 12 | 30, 30 |
+| Stores killed, paused, cut off | 6, 6, 6 | 8, 7, 8 |
+| Leaders killed | 6 | 7 |
+| Disks emptied, rolled back | 9, 10 | 12, 13 |
+| Tasks removed | 517 | 650 |
+| Copies seen to leave a store, as moved or surplus | 157 | 1,565 |
+| Outputs compared byte for byte | 5,238 | 8,182 |
+| Reads at the end, with each site's stores down in turn | 2,050 | 7,406 |
+| Outputs wrong, lost, short of copies or at one site | 0 | 0 |
+
+The only calls of users that failed were 25 fetches of tasks whose removal had begun. Power cuts, draining, stores with several disks and large objects were not tried during moves.
