@@ -31,3 +31,12 @@ The profile is flat, and the whole is about one and a half times that of 0.5. No
 ## What is left
 
 The aims of 4,000 jobs a second and 30 ms for `submit --wait` are not met. Reaching them would take fewer messages for each job, such as small outputs of many jobs in one upload, and a filter that is compiled once for a sandbox.
+
+## On a quiet machine
+
+Three runs in turn with release 0.6, on 12 cores, gave 1,438 jobs a second against 838, and 46 ms for `submit --wait` against 298. A job takes 7.5 ms of CPU in all, so those cores can give no more than 1,600.
+
+A second profile, with the kernel, was as flat: supervisors 28%, matchmakers 22%, pilots 16%, stores 15%, the program 11%, relays 6%. Compiling the filter is 3%, and the sleeps of Go's monitor threads are 6%.
+The matchmakers had one waste. A busy pilot repeats a report before it hears that it is settled, and each repeat logged a stay, which can change nothing for a finished attempt. That was a tenth of their profile, and is gone. Its gain in jobs a second was not measured alone.
+
+`submit --wait` was not taken apart. It waits for three writes to the log and one to two stores, in a row, and `tess version` alone took 26 ms of CPU on the busy machine.

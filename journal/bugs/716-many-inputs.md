@@ -20,3 +20,5 @@
 | With no extra room for garbage (`GOGC=100`) | 799 | 586 |
 
 So giving up that room, which costs match latency, does not reach the script's 400 MiB. A profile of the listing shows 310 MB live, half of it one map of stamps for each file. Smaller records for listings and for pins have not been tried.
+
+That room now goes by the jobs that run ([a million pilots](../million-pilots.md)), and a listing builds two maps fewer. In three runs of the script in turn, the peak was 927 to 942 MiB, against 1,496 to 1,614 for release 0.6. A listing is still held whole.
