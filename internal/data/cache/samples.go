@@ -21,6 +21,9 @@ import (
 // Samples cross the link. Those that show nothing may take a 64th of what the cache has fetched, and of its time a 512th.
 const vainPerFetched, vainPerIdle = 64, 512
 
+// Only a brief sample grows, so that none takes a sound link for over a second.
+const sampleGrowth, briefSample = 4, time.Second / 4
+
 // maySample lets one test run into debt.
 func (c *Cache) maySample() bool {
 	done := c.fetching()
@@ -112,16 +115,35 @@ func (c *Cache) settleDoubt(ctx context.Context, paces *liveness.Judge, server *
 	if len(others) == 0 {
 		return
 	}
-	size := sampleSize(paces.Total(server.GetName()))
-	var rival outlier.Pace
-	var beside sync.WaitGroup
-	beside.Go(func() { rival = c.sample(ctx, others[rand.IntN(len(others))], size) })
-	own := c.sample(ctx, server, size)
-	if beside.Wait(); lags(own, rival) {
+	other := others[rand.IntN(len(others))]
+	own, rival, vain := compare(sampleSize(paces.Total(server.GetName())), server.GetRole() == api.Role_ROLE_CACHE, func(size int64) (own, rival outlier.Pace) {
+		var beside sync.WaitGroup
+		beside.Go(func() { rival = c.sample(ctx, other, size) })
+		own = c.sample(ctx, server, size)
+		beside.Wait()
+		return own, rival
+	})
+	if c.standing.vain.Add(vain); vain == 0 {
 		paces.Condemn(server.GetName(), c.rank(server), own, rival)
-	} else {
-		c.standing.vain.Add(2 * size)
 	}
+}
+
+// compare returns a pair of samples of which the first lags, or else the bytes that it has taken in vain.
+// A brief sample is mostly handshakes and waits for a core, so one that only hints at a lag is followed by a larger one.
+// So is one that shows a lag, if the rival's rate is needed: a peer steps aside by that.
+func compare(size int64, needsRate bool, take func(size int64) (own, rival outlier.Pace)) (slow, bar outlier.Pace, vain int64) {
+	for more := true; more; size = min(sampleGrowth*size, node.MostZeros) {
+		own, rival := take(size)
+		vain += 2 * size
+		more = size < node.MostZeros && rival.Busy < briefSample && own.Over(liveness.TransferFloor) && rival.Rate() > outlier.Factor/2*own.Rate()
+		if lags(own, rival) {
+			slow, bar, more = own, rival, more && needsRate && sampleSize(rival) < node.MostZeros
+		}
+	}
+	if lags(slow, bar) {
+		vain = 0
+	}
+	return slow, bar, vain
 }
 
 func (c *Cache) awaitLook(ctx context.Context) bool {
