@@ -18,6 +18,10 @@ import (
 // Disks are judged by their probes, which sync.
 const probeWindow, probeFloor = 2 * time.Second, 250 * time.Millisecond
 
+// One sync that stalls fills a whole window. So a quick probe ends a disk's rest, but only once in this time,
+// since a disk that is slow only under load has quick probes whenever it rests.
+const pardonEvery = time.Minute
+
 // ErrWrongDisk marks a folder that no wait would make this store's.
 var ErrWrongDisk = errors.New("cannot use the disk")
 
@@ -54,6 +58,7 @@ type disk struct {
 	lock  io.Closer                           // set before store
 
 	busy      sync.Mutex  // opening or probing
+	pardoned  time.Time   // under busy
 	tried     atomic.Bool // it is out of service, and a probe is under way
 	free      atomic.Int64
 	tombstone atomic.Uint64
@@ -139,7 +144,13 @@ func (d *disk) probe() error {
 	d.measure()
 	_, timing := d.paces.Time(context.Background(), d.Dir, 0, nil)
 	timing.Resume()
-	return timing.End(d.store.Load().Probe())
+	began := time.Now()
+	err := timing.End(d.store.Load().Probe())
+	if err == nil && time.Since(began) <= probeFloor && d.paces.Verdict(d.Dir) != outlier.Sound && time.Since(d.pardoned) > pardonEvery {
+		d.pardoned = time.Now()
+		d.paces.Acquit(d.Dir)
+	}
+	return err
 }
 
 func (d *disk) measure() {
