@@ -117,6 +117,14 @@ type freezingConn struct {
 
 func (c freezingConn) Write(p []byte) (int, error) {
 	if limit := c.store.outlet.Load(); limit != nil {
+		if len(p) > packet { // or a large write would be seconds of silence
+			n, err := c.Write(p[:packet])
+			if err != nil {
+				return n, err
+			}
+			rest, err := c.Write(p[packet:])
+			return n + rest, err
+		}
 		carry(limit, len(p))
 	}
 	c.store.frozen.RLock()

@@ -53,7 +53,8 @@ func TestALateTransferGoesToAnotherStoreToo(t *testing.T) {
 func TestAReadLeavesASlowStoreUnlessThatHasTheOnlyCopy(t *testing.T) {
 	t.Parallel()
 	const bytesPerS = 100_000
-	g := newGridOn(t, &api.Settings{LeaseS: 40}, anyAddress, Config{}, "s0", "s1")
+	// The lanes share the link, so each gets a TLS record only every 4 s. A shorter patience would take that for silence.
+	g := newGridOn(t, &api.Settings{LeaseS: 200}, anyAddress, Config{}, "s0", "s1")
 	slow := g.stores[0]
 	var all []*api.Stored
 	for task, seconds := range []int{120, 6} {

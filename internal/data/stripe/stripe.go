@@ -258,7 +258,8 @@ type moving struct {
 	moved *atomic.Bool
 }
 
+// Read asks for one TLS record at most, since a chunked body waits until it has filled p.
 func (m moving) Read(p []byte) (int, error) {
 	defer m.moved.Store(true)
-	return m.r.Read(p)
+	return m.r.Read(p[:min(len(p), 16<<10)])
 }
