@@ -30,6 +30,9 @@ Four stretches in a row are needed, so that a frozen observer blames nobody. An 
 | Waits for an origin's archive did not count | An origin with a slow disk was never named. | They count once they are over, so that one recall from tape condemns nobody. |
 | Samples were limited by time | On a replay's links of 240 kB/s they took a quarter of what origins sent, and the checker objected. | Those that show nothing get a 64th of the bytes fetched. With proofs and TLS, 4 to 8% is unlogged. |
 | Uploads were timed as their bytes left | Behind one full link, each healthy store was named for two thirds of the time: one just begun looked fast. | They count when they end. None was named. |
+| One pair of samples settled a doubt | At 16 kB the rival had to be 16 times quicker, handshake included. A miss used up an idle cache's allowance for 17 minutes. With 16 tests on two busy cores, a slow cache did not step aside in 5 of 8. | A brief sample that hints at a lag grows fourfold, up to 256 kB. It stepped aside in the other 8. A rival that stalls for 250 ms can still hide it. |
+| A store's disk always rested for 16 s | After one sync of 3 s on two of three disks, all 50 new objects went to the third, in 3 runs of 3. | A quick probe ends the rest, once a minute. The objects were spread in 3 runs of 3. |
+| A striped read's sign of life was a whole frame | A store at 100 kB/s was left as silent, so the test of slow reads passed without any verdict. Smoother writes and a longer lease in the test did not change that. | Each 16 kB counts. With those two changes, the test fails without the verdict. |
 
 Saves and the planner's choice of lenders keep their own rules. Both are deadlines or plans, and neither holds a verdict.
 
