@@ -119,6 +119,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Back ends for the sites that had none](back-ends.md)
 - [How a pilot gets its program](releases.md)
 - [What operators see](monitoring.md)
+- [A million pilots, and large commands](million-pilots.md)
 
 ## Commands and clients
 
