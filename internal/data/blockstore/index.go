@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"sync"
 	"time"
 
 	"example.org/tess/internal/data/content"
@@ -38,6 +39,8 @@ type index struct {
 	pending []byte
 	// listsAll says that the log was whole when it was loaded, and ended as a closed store's does.
 	listsAll bool
+	// reopening lasts until the log has been written anew, and so no longer says that, or until that has failed.
+	reopening sync.WaitGroup
 
 	out       *os.File
 	length    int64
@@ -161,12 +164,14 @@ func (x *index) apply(b []byte) bool {
 
 // run writes entries as they come. A failure loses only hints, and the next rewrite restores them.
 func (x *index) run() {
+	reopened := sync.OnceFunc(x.reopening.Done)
 	for stopping := false; ; {
 		var retry <-chan time.Time
 		if err := x.flush(); err != nil {
 			x.store.log.Warn("cannot write the cache's index", "error", err)
 			x.rewriteAt, retry = 0, time.After(time.Second)
 		}
+		reopened()
 		x.store.emptyTrash()
 		if stopping {
 			if retry == nil && x.store.swept.Load() {

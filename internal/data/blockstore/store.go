@@ -105,6 +105,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	}
 	s.openPassthrough()
 	_ = s.makeRoom(0, forced) // the limit may have been lowered; nothing is being written, so all can go
+	s.index.reopening.Add(1)
 	s.running.Go(s.index.run)
 	s.sweeping.Go(s.sweep)
 	return s, nil

@@ -126,6 +126,8 @@ func (w *Writer) Prepare() (err error) {
 	}
 	if !s.index.listsAll { // files that the index has lost may take up the room
 		s.sweeping.Wait()
+	} else {
+		s.index.reopening.Wait()
 	}
 	if w.out, err = os.OpenFile(filepath.Join(s.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		err = s.allocate(w.out, w.from, w.to-w.from)
