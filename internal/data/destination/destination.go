@@ -15,12 +15,14 @@ import (
 	"net/http"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/zeebo/blake3"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/remote"
+	"example.org/tess/internal/platform/dial"
 )
 
 // Any other error may pass by itself.
@@ -149,6 +151,9 @@ func (f *Folder) Put(ctx context.Context, file File, readBack bool) error {
 	err := f.put(ctx, file, readBack)
 	if status(err) == http.StatusInternalServerError { // as a server may answer one of two who write a name at once
 		return f.put(ctx, file, readBack)
+	}
+	for try := 1; try < 10 && status(err) == http.StatusLocked && dial.Pause(ctx, try, time.Second) == nil; try++ { // or so, until the other is done
+		err = f.put(ctx, file, readBack)
 	}
 	return err
 }
