@@ -54,3 +54,8 @@ With no fault it took 33 s before and after, and about the same CPU.
 Once it left one job waiting for over 80 s. That did not recur in nine runs, and I did not find the cause. Waits for a slow origin's archive now end with the verdict, which is a guess at it.
 
 With every link slow, or every server starved, no cache stepped aside. Single callers still found some server slow for up to a third of the time, and at loads near 300 for most of it. That costs warnings.
+
+## One unlucky sample
+
+A test of a slow cache still failed on a busy machine. A cache that had fetched nothing took its link for 16 KiB/s, so one sample that showed nothing used up its allowance for 17 minutes.
+It now takes an unknown link for 10 MiB/s. With all of these mechanisms and the regions' stocks, one replay of `night` 14004 at 500 slots took 1.56 times its bound, beside 1.62 without them, and moved 600 MB against 594.

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -24,10 +25,13 @@ const vainPerFetched, vainPerIdle = 64, 512
 // Only a brief sample grows, so that none takes a sound link for over a second.
 const sampleGrowth, briefSample = 4, time.Second / 4
 
+// unknownRate stands for the rate of a link that has yet to carry anything. Were it near zero, one unlucky sample would be the last for a long time.
+const unknownRate = 10 << 20
+
 // maySample lets one test run into debt.
 func (c *Cache) maySample() bool {
 	done := c.fetching()
-	return float64(c.standing.vain.Load()) <= float64(done.Bytes)/vainPerFetched+max(done.Rate(), content.BlockSize)*time.Since(c.standing.began).Seconds()/vainPerIdle
+	return float64(c.standing.vain.Load()) <= float64(done.Bytes)/vainPerFetched+max(cmp.Or(done.Rate(), unknownRate), content.BlockSize)*time.Since(c.standing.began).Seconds()/vainPerIdle
 }
 
 // sampleSize is what takes an eighth of a second at some pace.
