@@ -19,6 +19,7 @@ import (
 	"unicode"
 
 	"example.org/tess/internal/data/remote"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (
@@ -124,7 +125,12 @@ func (d *webDAV) within(ctx context.Context, folder string, r request) error {
 
 // makeFolder leaves it to the next request to fail, since the folder may be there already.
 func (d *webDAV) makeFolder(ctx context.Context, folder string) {
-	_ = d.within(ctx, path.Dir(folder), request{method: "MKCOL", url: d.url(folder + "/")})
+	for try := 1; try < 10; try++ { // it is locked while another store makes it
+		err := d.within(ctx, path.Dir(folder), request{method: "MKCOL", url: d.url(folder + "/")})
+		if status(err) != http.StatusLocked || dial.Pause(ctx, try, time.Second) != nil {
+			return
+		}
+	}
 }
 
 // verify takes the server's own checksum, so that the bytes cross the link once. If it has none, it reads them back.
