@@ -41,7 +41,7 @@ func pages(t *testing.T, patterns ...string) (names []string) {
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
-	for _, page := range pages(t, "*.md", "docs/*.md", "journal/*.md", "internal/*/*.md") {
+	for _, page := range pages(t, "*.md", "docs/*/*.md", "journal/*.md", "internal/*/*.md") {
 		for _, m := range link.FindAllStringSubmatch(prose(t, page), -1) {
 			target := page
 			if m[1] != "" {
@@ -58,7 +58,7 @@ func TestEveryLinkLeadsSomewhere(t *testing.T) {
 
 func TestTheManualCitesOnlyFilesThatExist(t *testing.T) {
 	path := regexp.MustCompile("`((?:api|client|cmd|deploy|examples|internal|peers)/[\\w./-]*)`")
-	for _, page := range pages(t, "README.md", "docs/*.md") {
+	for _, page := range pages(t, "README.md", "docs/*/*.md") {
 		for _, m := range path.FindAllStringSubmatch(prose(t, page), -1) {
 			if _, err := os.Stat(m[1]); err != nil {
 				t.Errorf("%s: %v", page, err)

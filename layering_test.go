@@ -55,7 +55,7 @@ func (m module) packages(t *testing.T, pattern string) (matched []goPackage) {
 	return matched
 }
 
-// TestLayering holds the import rules of docs/architecture.md. Tests, and packages that only help them, are exempt.
+// TestLayering holds the import rules of docs/design/architecture.md. Tests, and packages that only help them, are exempt.
 func TestLayering(t *testing.T) {
 	const servers = `^internal/data/(cache|store|origin)$`
 	all := listModule(t)

@@ -1,4 +1,4 @@
-# Prometheus rules for every check of `tess grid --check`, and for backups and factories. See docs/monitoring.md.
+# Prometheus rules for every check of `tess grid --check`, and for backups and factories. See docs/operators/monitoring.md.
 groups:
   - name: tess
     rules:
@@ -11,7 +11,7 @@ groups:
           action: >-
             Running jobs go on and keep their outputs, but nothing starts or commits. Start the stopped
             matchmakers. If all run, read why they wait in their logs: after a full restart they wait for every
-            member, until you declare one lost (docs/replication.md).
+            member, until you declare one lost (docs/design/replication.md).
       - alert: TessQuorumNoMargin
         expr: max(tess_grid_problems{check="quorum"}) > 0
         for: 5m

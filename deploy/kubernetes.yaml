@@ -1,4 +1,4 @@
-# A namespace for pilots, and an account for their factory. See docs/kubernetes.md.
+# A namespace for pilots, and an account for their factory. See docs/sites/kubernetes.md.
 apiVersion: v1
 kind: Namespace
 metadata:

@@ -1,4 +1,4 @@
-# Scrapes a grid. Put in your own servers; docs/monitoring.md says how to get ca.pem.
+# Scrapes a grid. Put in your own servers; docs/operators/monitoring.md says how to get ca.pem.
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: matchmaker # all of them, since only the leader has the grid's figures

@@ -1,7 +1,7 @@
 # Planning by sets of blocks
 
 The planner knew files and their 64ths. Columns interleave, so no 64th of a file that is read by column is ever whole. Such jobs were let in to fetch as they ran, and `columns` took 2.2 times its bound with 90% of its work done at 1.05.
-[The manual](../docs/links.md#columns) has what was built. Figures are simulated, at 1,000 slots unless they say otherwise, and give the finish over the bound as a mean and its worst seed.
+[The manual](../docs/design/links.md#columns) has what was built. Figures are simulated, at 1,000 slots unless they say otherwise, and give the finish over the bound as a mean and its worst seed.
 
 ## What it gains
 

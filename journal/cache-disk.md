@@ -27,7 +27,7 @@ Room is claimed with `fallocate` before the fetch. Otherwise a full disk would f
 
 ## What we know
 
-`docs/caching.md` has the start with a million files and the rate from disk. A seeded test cuts, zeroes, removes and rolls back files between restarts, and demands right blocks
+`docs/design/caching.md` has the start with a million files and the rate from disk. A seeded test cuts, zeroes, removes and rolls back files between restarts, and demands right blocks
 and the size limit throughout.
 
 Not measured: the index at 50 TB, where its 1.6 GB must be read at each start. Recency of use is not saved, so after a restart eviction within a rank starts from the index's order.

@@ -125,7 +125,7 @@ With the real `Repack` and the later scheduler in the model, over twenty seeds:
 
 The replay's pilots now leave after one cycle, not two, which is worth 0.2 to 0.4 of these points. On real processes seed 1 went from 5.0 to 3.2% in
 `night` and from 7.7 to 4.1% in `stampede`, finishing in 81.2 s both times and in 92.6 s against 93.7. Seed 2 ran while the machine was saturated, and gave 5.5
-and 5.3%, finishing in 91.1 s against 84.0 and 104.9 against 100.7. The scheduler changed between these runs too. `docs/sites.md` has the fresh seeds.
+and 5.3%, finishing in 91.1 s against 84.0 and 104.9 against 100.7. The scheduler changed between these runs too. `docs/sites/sites.md` has the fresh seeds.
 
 `Repack` acts only on a factory's pilots, since nobody would replace another. The pilot is told to go by the leader and not stopped through its back end: a
 `SIGTERM` gives a save only the notice, and an admin's `stop` may give it nothing.

@@ -1,7 +1,7 @@
 # Figures up to release 0.4
 
 These tables stood in the manual at release 0.4 (`5283ddd`), beside the builds that they were compared with. They are kept as they were written, for
-their methods, their worse runs and their misses. [Performance](../docs/performance.md) has today's figures. Names may have changed since.
+their methods, their worse runs and their misses. [Performance](../docs/reference/performance.md) has today's figures. Names may have changed since.
 
 ## The promises: the last full check
 

@@ -43,7 +43,7 @@ and the row without probes holds. That is known issue 2062. The two that stay wr
 | Of them, for paths (`view`, `lacking`, `paths`, `files`; `places`, `ledger`) | 614 | 305 |
 | Of them, for the analysis of effects, with its digests | 553 | 184 |
 
-The check's cost is in [performance](../docs/performance.md). A function that compiles, as RDataFrame's and numba's do, compiles once more at home: `result()` took 4 to 6 s with RDataFrame.
+The check's cost is in [performance](../docs/reference/performance.md). A function that compiles, as RDataFrame's and numba's do, compiles once more at home: `result()` took 4 to 6 s with RDataFrame.
 
 ## Decisions
 

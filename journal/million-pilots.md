@@ -3,7 +3,7 @@
 ## The problem
 
 An independent model tester ran release 0.6 with 1M pilots and 10M queued jobs: 15,300 commits a second, a match p99 of 225 ms, and 12.6 GB. The aims are 25,000, 50 ms and 8 GB,
-and a new leader over 500,000 running jobs at full rate within 10 s. **Only the memory is met.** [Performance](../docs/performance.md#the-control-plane) has the runs beside the release:
+and a new leader over 500,000 running jobs at full rate within 10 s. **Only the memory is met.** [Performance](../docs/reference/performance.md#the-control-plane) has the runs beside the release:
 the median match takes a third of the time, commits a second are no better, and the leader uses a third more CPU.
 
 ## What the profiles showed

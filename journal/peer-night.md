@@ -6,7 +6,7 @@ tess had been compared with its own `blind` and `warm-first` policies, and with 
 run well, on the number that matters. A first harness in Python had four regions, no reclaims, and no saves or outputs for the peer. Over three seeds tess took 1.57 times the bound, and the peer
 1.87 with data required where it lies, or 1.60 with new data placed too. That was no clear lead, on an easy problem: with four regions, each holds half of all data.
 
-[The manual](../docs/peer.md) describes the harness that replaced it and what is still unfair. It works, but it has not yet given a valid comparison.
+[The manual](../docs/reference/peer.md) describes the harness that replaced it and what is still unfair. It works, but it has not yet given a valid comparison.
 
 ## One instrument
 
@@ -86,7 +86,7 @@ In virtual time, tess takes 1.70 on that night with `1212e71f`, and 1.90 with a 
 
 ## One race, which tess did not finish
 
-[Performance](../docs/performance.md#beside-htcondor-and-xcache) has the method and figures for seed 14001. The peer took 2.01 times the bound, with every result right. It kept about nine slots in ten in use until 240 s, and under half from 360 s on.
+[Performance](../docs/reference/performance.md#beside-htcondor-and-xcache) has the method and figures for seed 14001. The peer took 2.01 times the bound, with every result right. It kept about nine slots in ten in use until 240 s, and under half from 360 s on.
 
 tess had committed 254 jobs at 81 s, 579 at 242 s and 581 at 740 s. Its jobs stalled for 69% of their slots' time, and its links carried 963 MB with a worst refetch ratio of 1.006.
 Its report calls the machine a bottleneck, but cores that are merely slow would hardly stop all commits while over eleven of them stay busy. The guess is that tess collapses under this load and does not recover.

@@ -1,7 +1,7 @@
 # Checking the promises under load
 
 The replay and its checker were written by a model that wrote none of the product, from the promises' wording and the public API.
-`docs/promises.md` lists what is checked. This is what the checks found, and where they themselves were wrong.
+`docs/reference/promises.md` lists what is checked. This is what the checks found, and where they themselves were wrong.
 
 ## Found in the product
 
@@ -28,7 +28,7 @@ programs had been asked to save too seldom or never, so their pilots were presum
 another region with no fault near, and began again from nothing. Whether its saves never reached a cache, or loading them timed out, is not known.
 
 Reading the loader showed one way for that to happen: any one cache's answer ended the search, even an empty cache's while both keepers
-were slow. `15476e8` asks again when enough caches are silent to hide a save. Twenty new seeds followed; `docs/promises.md` has the totals.
+were slow. `15476e8` asks again when enough caches are silent to hide a save. Twenty new seeds followed; `docs/reference/promises.md` has the totals.
 Six with room on the machine had no overrun. Fourteen at once, a heavier load than before, had 5% against the earlier 1%, so that cause was not
 the main one. The guess was that starved pilots ask for and store saves late, while their programs only sleep and so keep pace.
 That was one cause of three; `saves.md` has them.
@@ -155,7 +155,7 @@ It gives a restarted cache a quarter of a lease to serve, which a starved machin
 after seeing the result would have hidden a real weakness: when caches refuse connections, the loader spends its three rounds without a pause. Those four jobs
 had 9 to 14 s between their binding and their start, and their caches were restarted within the first 1.2 s of it.
 
-`de717a1` makes the loader wait out its rounds. The same seeds were then run once more; `docs/promises.md` has the result. The four did not recur, nor did the unexplained one.
+`de717a1` makes the loader wait out its rounds. The same seeds were then run once more; `docs/reference/promises.md` has the result. The four did not recur, nor did the unexplained one.
 But sleepers woke 74 to 92 ms late, against 156 to 194 before, so that run alone does not prove the fix; `checkpoint.TestALoadWaitsForCachesThatAreRestarting` holds it.
 
 ## Small caches: which nights may be held to 1.3
@@ -235,7 +235,7 @@ That fix seems to have a price on a starved machine, where more saves make it la
 its limit. The batching was wrong, and it also made the faults strike before much was running. It was changed to thirteen at a time, which the planner's author checked; that night's folder and limit stayed. It then ended at
 124 s of 149. That is still 3.3 times the witness's time: tess is slow on sparse reads through small caches, and was before the redesign.
 
-On `2ffddb7` both tests of users passed on seeds 9001 to 9004, and `reclaim-wave` 9001 to 9003 gave retries 0, 0 and 1.9% of origin bytes. `docs/promises.md` has the whole check on `44c70ed`.
+On `2ffddb7` both tests of users passed on seeds 9001 to 9004, and `reclaim-wave` 9001 to 9003 gave retries 0, 0 and 1.9% of origin bytes. `docs/reference/promises.md` has the whole check on `44c70ed`.
 
 ## Changes to the checks in the fourth round
 
@@ -271,7 +271,7 @@ its interval's end, and a move is delivered as a notice. Three of the starved ni
 | With it | 73 of 1,335 | 0 |
 
 So that commit causes the common loss. That it caused the one overrun is likely, and no log proves it. `c992426` gives a moved job a lease to save. The check was then repeated on new seeds and 9211, without the old job: no overrun, and 20 of
-6,980 moves lost over 0.1 s. `docs/promises.md` has the figures. The checker of `388c7bb` gave the same verdicts on the 140 records of both attempts, so this round's change to it hid nothing.
+6,980 moves lost over 0.1 s. `docs/reference/promises.md` has the figures. The checker of `388c7bb` gave the same verdicts on the 140 records of both attempts, so this round's change to it hid nothing.
 
 The planner was judged on 1,000 nights of `late_tasks.py` that its author never ran:
 
@@ -284,7 +284,7 @@ A wrong guess: that the old job, which works on after a signal to save, would sh
 
 ## Clocks on real machines
 
-`docs/machines.md` has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
+`docs/reference/machines.md` has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
 the product's wall clock; jumps were whole hours, which the share takes out again. The checker's times of binding and commit come from the log, so only one matchmaker's clock was moved at a time.
 
 | Guess | What happened |

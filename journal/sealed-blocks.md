@@ -42,7 +42,7 @@ the segment, 6% checking the token and 5% in the CRC. An open-file cache could s
 ## What it costs
 
 A protocol of our own, in which replies travel beside TLS on its socket, under a key that the TLS session exports. It is about 700 lines, on the
-standard library's AES-GCM. An onlooker can see that two readers got the same block, and a file's key does not expire. `docs/caching.md` lists these limits.
+standard library's AES-GCM. An onlooker can see that two readers got the same block, and a file's key does not expire. `docs/design/caching.md` lists these limits.
 
 ## Also tried
 

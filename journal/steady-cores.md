@@ -32,7 +32,7 @@ GPUs need one more `Kind`, its case in `Job.Kind`, and its count in `Region.supp
 | That, and fewer duplicate copies | The price | +0.007 ± 0.010 | +0.002 ± 0.010 |
 | What was kept, in bold | Before | 1.208 (1.45) | 1.290 (1.57) |
 
-[The manual](../docs/performance.md#in-virtual-time) has what was kept on 32 fresh seeds of eight scenarios. It gains 0.012 to 0.030 on each. Small tasks' waits, medium and large tasks' turnaround and the bytes on the links
+[The manual](../docs/reference/performance.md#in-virtual-time) has what was kept on 32 fresh seeds of eight scenarios. It gains 0.012 to 0.030 on each. Small tasks' waits, medium and large tasks' turnaround and the bytes on the links
 all stay within about two standard errors of what they were. It gains nothing where the nights are lost for other reasons:
 
 | | Seeds | Before | After | Change |

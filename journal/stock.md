@@ -1,7 +1,7 @@
 # A region's stock, and reports that outlive the centre
 
 A region that was cut off was useful for 0 to 3% of the cut, since every start needed the leader's log. With the matchmakers down, pilots left after 60 leases and took the only receipts with them, so finished jobs ran again.
-[The manual](../docs/cuts.md) describes what was built.
+[The manual](../docs/operators/cuts.md) describes what was built.
 
 ## A stocked job waits, and is not a live attempt
 

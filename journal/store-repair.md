@@ -67,7 +67,7 @@ With 300,000 objects on three stores, in one run on a machine loaded five times 
 where the hourly survey asked 1.2M. A new single copy was mended in 0.02 s, and in 0.4 s during a survey. The surveys after all three started took 41 s and 1.25M questions.
 Those two times to mend were not repair's, as the run at full size showed.
 
-**With 14M objects** ([figures](../docs/performance.md#repair-among-14m-objects)) a quiet hour asked nothing, an hour with 12 new single copies asked 24 questions, and the slowest was mended in 1.2 s, during a survey. On the way:
+**With 14M objects** ([figures](../docs/reference/performance.md#repair-among-14m-objects)) a quiet hour asked nothing, an hour with 12 new single copies asked 24 questions, and the slowest was mended in 1.2 s, during a survey. On the way:
 
 - Filling the disks by `Put` would have taken 20 to 30 minutes on 4 cores, with no one cost over a fifth. Writing packs and letting each store index them takes 7, and times a rebuild too.
 - The first runs mended in 0.01 s, with the counter of copies at 0. The benchmark froze the other stores during an upload, and they kept the object when they woke. It now makes their disks fail, and checks that there is one copy.

@@ -19,7 +19,7 @@ benchmark the first archive, of 250,000 to 330,000 visits, took 7.5 MB on a stor
 One mistake was caught in review: the deletion first ended at "all keys that start with the last one copied", and a piece's key starts with that of
 its job's first piece.
 
-**Over a month of nights** (`c3c0dbd`; [figures](../docs/performance.md#a-month-of-nights)) the leader's memory and disk were level after the first week. The time to replace a member looked as if it grew, 23 s after night 8
+**Over a month of nights** (`c3c0dbd`; [figures](../docs/reference/performance.md#a-month-of-nights)) the leader's memory and disk were level after the first week. The time to replace a member looked as if it grew, 23 s after night 8
 and 40 s after night 15, but the machine's load had grown to over 500 meanwhile. On a quiet machine after night 22 it was 18 s. What was left to grow in the log's state was a row of usage for each user and day.
 
 ## Usage

@@ -29,7 +29,7 @@ I assumed that bounded answers meant bounded work. Timing the views with 9.7M jo
 | Datasets, one of them with 1M files | 483 ms | Warmth was summed over every file, in the dispatcher's loop. | A large dataset is sampled. |
 
 The other views took 10 to 30 ms. The command line had the same two costs, and lost them too. Present figures are in
-[the page's documentation](../docs/web.md).
+[the page's documentation](../docs/physicists/web.md).
 
 ## Changing things, and downloads
 

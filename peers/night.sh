@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# A scenario's night on HTCondor and XCache, beside tess. See docs/benchmarks.md.
+# A scenario's night on HTCondor and XCache, beside tess. See docs/reference/benchmarks.md.
 #   night.sh install TOOLS              unpack HTCondor and XRootD into the folder TOOLS
 #   night.sh peer TOOLS DIR OPTION...   tessbench peer DIR OPTION...
 #   night.sh tess TOOLS DIR OPTION...   tessbench replay DIR OPTION...

@@ -8,7 +8,7 @@
 
 **Fix.** Rights to read and issued tokens go by the group's time, as sessions do.
 
-**What stays open.** Certificates, and the server that checks a token, still go by one clock, as `docs/promises.md` says.
+**What stays open.** Certificates, and the server that checks a token, still go by one clock, as `docs/reference/promises.md` says.
 
 **Test.** `TestRightsToReadGoByTheGroupsTime`.
 

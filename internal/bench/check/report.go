@@ -10,7 +10,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// A Report is report.json. docs/benchmarks.md defines each figure.
+// A Report is report.json. docs/reference/benchmarks.md defines each figure.
 type Report struct {
 	Violations   []string `json:"violations"`
 	P6Violations []string `json:"p6_violations"`
