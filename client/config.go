@@ -18,11 +18,11 @@ const configVersion = 1
 
 // Config is the content of client.yaml: where a grid is, how to recognise it, and who calls.
 type Config struct {
-	Version     int      `yaml:"version,omitempty"`
-	Matchmakers []string `yaml:"matchmakers"` // host:port
-	CA          string   `yaml:"ca"`          // the grid's certificate, as PEM
-	Token       string   `yaml:"token,omitempty"`
-	Proxy       string   `yaml:"proxy,omitempty"` // http://HOST:PORT; if empty, HTTPS_PROXY applies
+	Version     int      `yaml:"version,omitempty"` // the version of this format, which is 1
+	Matchmakers []string `yaml:"matchmakers"`       // a list of the matchmakers' addresses, as `HOST:PORT`
+	CA          string   `yaml:"ca"`                // the grid's certificate, as PEM
+	Token       string   `yaml:"token,omitempty"`   // your credential, which `tess login` or an operator supplies
+	Proxy       string   `yaml:"proxy,omitempty"`   // a proxy, as `http://HOST:PORT` (default `$HTTPS_PROXY`)
 }
 
 // ConfigPath returns path if it is set, else $TESS_CONFIG, else tess/client.yaml in the user's

@@ -9,90 +9,90 @@ import (
 	"example.org/tess/internal/syntax/units"
 )
 
-// gridFile is grid.yaml.
+// gridFile is grid.yaml. The manual's page of settings is generated from the comments at the ends of these lines.
 type gridFile struct {
-	Version      int                `yaml:"version,omitempty"`
-	Regions      []regionEntry      `yaml:"regions"`
-	Shared       []sharedEntry      `yaml:"shared_links,omitempty"`
-	Origins      []originEntry      `yaml:"origins,omitempty"`
-	Groups       []groupEntry       `yaml:"groups,omitempty"`
-	Destinations []destinationEntry `yaml:"destinations,omitempty"`
-	Budgets      []budgetEntry      `yaml:"budgets,omitempty"`
-	Settings     settingsEntry      `yaml:"settings"`
-	Login        *providerEntry     `yaml:"login,omitempty"`
+	Version      int                `yaml:"version,omitempty"`      // the version of this format, which is 1
+	Regions      []regionEntry      `yaml:"regions"`                // a list of at most 64 regions
+	Shared       []sharedEntry      `yaml:"shared_links,omitempty"` // a list of links that several regions share
+	Origins      []originEntry      `yaml:"origins,omitempty"`      // a list of the origins that have a cap
+	Groups       []groupEntry       `yaml:"groups,omitempty"`       // a list of the groups that have a weight or a quota
+	Destinations []destinationEntry `yaml:"destinations,omitempty"` // a list of the places to which users may deliver outputs
+	Budgets      []budgetEntry      `yaml:"budgets,omitempty"`      // a list of limits that the factories of several sites share
+	Settings     settingsEntry      `yaml:"settings"`               // the grid's timers and limits
+	Login        *providerEntry     `yaml:"login,omitempty"`        // the identity provider for `tess login`
 }
 
 const gridFileVersion = 1
 
 type regionEntry struct {
-	Name      string                `yaml:"name"`
-	Link      units.Rate            `yaml:"link,omitempty"`
-	Sites     []string              `yaml:"sites,flow"`
-	SiteLinks map[string]units.Rate `yaml:"site_links,flow,omitempty"`
+	Name      string                `yaml:"name"`                      // the region's name
+	Link      units.Rate            `yaml:"link,omitempty"`            // the most that its link may carry each way; without it, the rate is only measured
+	Sites     []string              `yaml:"sites,flow"`                // the names of its sites
+	SiteLinks map[string]units.Rate `yaml:"site_links,flow,omitempty"` // what a site's pilots can read together, as in `{mit: 40Gb/s}`; it steers jobs, and slows no read
 }
 
 type sharedEntry struct {
-	Name    string     `yaml:"name"`
-	Link    units.Rate `yaml:"link"`
-	Regions []string   `yaml:"regions,flow"`
+	Name    string     `yaml:"name"`         // the link's name
+	Link    units.Rate `yaml:"link"`         // the most that it may carry each way
+	Regions []string   `yaml:"regions,flow"` // the regions behind it; a region is behind at most one
 }
 
 type originEntry struct {
-	Name   string     `yaml:"name"`
-	Egress units.Rate `yaml:"egress"`
+	Name   string     `yaml:"name"`   // the origin's name
+	Egress units.Rate `yaml:"egress"` // the most that it may send to all regions together
 }
 
 type groupEntry struct {
-	Name   string     `yaml:"name"`
-	Weight float64    `yaml:"weight,omitempty"`
-	Quota  units.Size `yaml:"quota,omitempty"`
+	Name   string     `yaml:"name"`             // the group's name
+	Weight float64    `yaml:"weight,omitempty"` // its fair share, which is divided among its users that have work; any other user weighs 1
+	Quota  units.Size `yaml:"quota,omitempty"`  // the most that the users whose first group it is may store as outputs
 }
 
 type destinationEntry struct {
-	Name        string   `yaml:"name"`
-	URL         string   `yaml:"url"`
-	Credentials string   `yaml:"credentials,omitempty"`
-	CA          string   `yaml:"ca,omitempty"`
-	Users       string   `yaml:"users,omitempty"`
-	Groups      string   `yaml:"groups,omitempty"`
-	Cert        string   `yaml:"cert,omitempty"`
-	OAuth       string   `yaml:"oauth,omitempty"`
-	Durable     bool     `yaml:"durable,omitempty"`
-	Stores      []string `yaml:"stores,flow,omitempty"`
-	Region      string   `yaml:"region,omitempty"`
-	Transfers   uint32   `yaml:"transfers,omitempty"`
+	Name        string   `yaml:"name"`                  // the name that users give to `--deliver`
+	URL         string   `yaml:"url"`                   // a folder on the stores' machines, or an http, https, s3+http or s3+https URL
+	Credentials string   `yaml:"credentials,omitempty"` // a file on the stores' machines with a token or with S3 keys
+	CA          string   `yaml:"ca,omitempty"`          // a file there with the authorities to trust
+	Users       string   `yaml:"users,omitempty"`       // the folder that has a folder for each user (default `user`)
+	Groups      string   `yaml:"groups,omitempty"`      // the folder that has a folder for each group (default `group`)
+	Cert        string   `yaml:"cert,omitempty"`        // a file on the stores' machines with an X.509 proxy
+	OAuth       string   `yaml:"oauth,omitempty"`       // a file there with an OAuth client, which fetches tokens
+	Durable     bool     `yaml:"durable,omitempty"`     // whether it may hold the only copy of an output
+	Stores      []string `yaml:"stores,flow,omitempty"` // the stores that can reach it (default all)
+	Region      string   `yaml:"region,omitempty"`      // where it is (default the centre)
+	Transfers   uint32   `yaml:"transfers,omitempty"`   // how many large outputs, or batches of small ones, each store sends to it at once (default 8)
 }
 
 type budgetEntry struct {
-	Name     string   `yaml:"name"`
-	Sites    []string `yaml:"sites,flow"`
-	MaxCores *uint32  `yaml:"max_cores,omitempty"`
-	PerHour  *float64 `yaml:"per_hour,omitempty"`
+	Name     string   `yaml:"name"`                // the budget's name
+	Sites    []string `yaml:"sites,flow"`          // the sites that share it; a site is in at most one budget
+	MaxCores *uint32  `yaml:"max_cores,omitempty"` // the most cores that their pilots may have together
+	PerHour  *float64 `yaml:"per_hour,omitempty"`  // the most that their pilots may cost an hour, at each factory's `budget.pilot_hour`
 }
 
 type settingsEntry struct {
-	Lease             units.Duration `yaml:"lease,omitempty"`
-	Policy            string         `yaml:"policy,omitempty"`
-	HalfLife          units.Duration `yaml:"half_life,omitempty"`
-	MaxWait           units.Duration `yaml:"max_wait,omitempty"`
-	MaxQueued         uint64         `yaml:"max_queued,omitempty"`
-	MaxQueuedPerUser  uint64         `yaml:"max_queued_per_user,omitempty"`
-	MaxRunningPerUser uint32         `yaml:"max_running_per_user,omitempty"`
-	OutputQuota       units.Size     `yaml:"output_quota,omitempty"`
-	MaxOutput         units.Size     `yaml:"max_output,omitempty"`
-	MaxLog            units.Size     `yaml:"max_log,omitempty"`
-	Copies            uint32         `yaml:"copies,omitempty"`
-	KeepOutputs       units.Duration `yaml:"keep_outputs,omitempty"`
+	Lease             units.Duration `yaml:"lease,omitempty"`                // how long a pilot may be silent before its jobs go to others; the grid's other timers follow from it (default 60s)
+	Policy            string         `yaml:"policy,omitempty"`               // `planned`, the default; `warm-first` and `blind` exist for comparison
+	HalfLife          units.Duration `yaml:"half_life,omitempty"`            // the half-life of the usage that fair share counts (default 1d)
+	MaxWait           units.Duration `yaml:"max_wait,omitempty"`             // a job fails once it has waited or been held for this long (default 7d)
+	MaxQueued         uint64         `yaml:"max_queued,omitempty"`           // past this many queued jobs, submissions are told when to try again (default 20 million)
+	MaxQueuedPerUser  uint64         `yaml:"max_queued_per_user,omitempty"`  // the same for one user (default 10 million)
+	MaxRunningPerUser uint32         `yaml:"max_running_per_user,omitempty"` // the most jobs that one user may run at once (default no limit)
+	OutputQuota       units.Size     `yaml:"output_quota,omitempty"`         // once a user stores this much, their jobs are held before they run (default no limit)
+	MaxOutput         units.Size     `yaml:"max_output,omitempty"`           // the most output that one job may have (default 100GB)
+	MaxLog            units.Size     `yaml:"max_log,omitempty"`              // how much is kept of a job's stdout, and of its stderr (default 10MB)
+	Copies            uint32         `yaml:"copies,omitempty"`               // how many copies the stores keep of each output and upload, up to 5 (default 2)
+	KeepOutputs       units.Duration `yaml:"keep_outputs,omitempty"`         // how long new tasks that give no `--keep` are kept after they end (default for ever)
 }
 
 type providerEntry struct {
-	Issuer      string   `yaml:"issuer"`
-	ClientID    string   `yaml:"client_id"`
-	Secret      string   `yaml:"client_secret,omitempty"`
-	UserClaim   string   `yaml:"user_claim,omitempty"`
-	GroupsClaim string   `yaml:"groups_claim,omitempty"`
-	AllowGroups []string `yaml:"allow_groups,flow"`
-	Scopes      []string `yaml:"scopes,flow,omitempty"`
+	Issuer      string   `yaml:"issuer"`                  // the provider's URL
+	ClientID    string   `yaml:"client_id"`               // a client that may use the device flow
+	Secret      string   `yaml:"client_secret,omitempty"` // for a provider that gives public clients no groups; anyone who reaches a matchmaker can learn it
+	UserClaim   string   `yaml:"user_claim,omitempty"`    // the claim that names the user (default `sub`)
+	GroupsClaim string   `yaml:"groups_claim,omitempty"`  // the claim that lists the user's groups (default `groups`)
+	AllowGroups []string `yaml:"allow_groups,flow"`       // the groups that may log in, or `["*"]` for anyone whom the provider knows
+	Scopes      []string `yaml:"scopes,flow,omitempty"`   // the scopes to ask for besides `openid`
 }
 
 // check finds what a layout would no longer show.

@@ -18,31 +18,32 @@ import (
 )
 
 // Config is a site's file. Its paths on this machine are relative to the file.
+// The manual's page of settings is generated from the comments at the ends of these lines.
 type Config struct {
-	Join    string `yaml:"join"` // the site's token, or @FILE
-	Name    string `yaml:"name"` // tells apart factories of one site
-	Dir     string `yaml:"dir"`
-	Proxy   string `yaml:"proxy"`
-	Backend string `yaml:"backend"`
-	Metrics string `yaml:"metrics"` // the address at which to serve them
+	Join    string `yaml:"join"`    // the site's token, or its file as in `"@site.token"`
+	Name    string `yaml:"name"`    // tells apart the factories of one site (default the back end's name)
+	Dir     string `yaml:"dir"`     // the folder for the factory's records and its pilots' logs (default `tess-factory`)
+	Proxy   string `yaml:"proxy"`   // the proxy through which the factory reaches the grid
+	Backend string `yaml:"backend"` // `local`, `slurm`, `htcondor`, `kubernetes`, `ec2` or `commands`
+	Metrics string `yaml:"metrics"` // the address at which to serve metrics for Prometheus
 
 	// A limit that is left out is nil. One of 0 lets nothing start.
-	MaxPilots  *int   `yaml:"max_pilots"`
-	MaxCores   *int   `yaml:"max_cores"`
-	MaxPending *int   `yaml:"max_pending"`
-	Budget     Budget `yaml:"budget"`
+	MaxPilots  *int   `yaml:"max_pilots"`  // the most pilots that may exist, waiting or running; this or `max_cores` is needed
+	MaxCores   *int   `yaml:"max_cores"`   // the most cores that they may have together
+	MaxPending *int   `yaml:"max_pending"` // the most pilots that may be waiting to join (default no limit)
+	Budget     Budget `yaml:"budget"`      // a limit on money, which `ec2` needs
 
-	Cycle       units.Duration `yaml:"cycle"`
-	Timeout     units.Duration `yaml:"timeout"`      // of each call to the back end
-	JoinWithin  units.Duration `yaml:"join_within"`  // of starting to run, or a pilot is stopped
-	StartWithin units.Duration `yaml:"start_within"` // of being asked for, or a site at which none runs has a problem
+	Cycle       units.Duration `yaml:"cycle"`        // how often the factory counts its pilots and starts more (default 30s)
+	Timeout     units.Duration `yaml:"timeout"`      // the limit on each call to the back end (default 1m)
+	JoinWithin  units.Duration `yaml:"join_within"`  // a pilot is stopped if it runs for this long without joining (default 10m)
+	StartWithin units.Duration `yaml:"start_within"` // the site has a problem if no pilot runs and one has waited this long (default 6h)
 
-	Pilot      PilotConfig               `yaml:"pilot"`
-	Slurm      *backend.SlurmConfig      `yaml:"slurm"`
-	HTCondor   *backend.HTCondorConfig   `yaml:"htcondor"`
-	Kubernetes *backend.KubernetesConfig `yaml:"kubernetes"`
-	EC2        *backend.EC2Config        `yaml:"ec2"`
-	Commands   *backend.CommandsConfig   `yaml:"commands"`
+	Pilot      PilotConfig               `yaml:"pilot"`      // what one pilot is like
+	Slurm      *backend.SlurmConfig      `yaml:"slurm"`      // for `backend: slurm`
+	HTCondor   *backend.HTCondorConfig   `yaml:"htcondor"`   // for `backend: htcondor`
+	Kubernetes *backend.KubernetesConfig `yaml:"kubernetes"` // for `backend: kubernetes`
+	EC2        *backend.EC2Config        `yaml:"ec2"`        // for `backend: ec2`
+	Commands   *backend.CommandsConfig   `yaml:"commands"`   // for `backend: commands`
 
 	invitation *api.Invitation
 	tags       []string // that its pilots are known to have
@@ -50,29 +51,29 @@ type Config struct {
 
 // Budget is money, in any one currency. A nil Limit is no budget.
 type Budget struct {
-	Limit       *float64 `yaml:"limit"`
-	PilotHour   float64  `yaml:"pilot_hour"`
-	EgressPerGB float64  `yaml:"egress_per_gb"` // of what its machines send
-	Per         string   `yaml:"per"`           // day or month, in UTC; empty for all time
+	Limit       *float64 `yaml:"limit"`         // the most that may be spent, in any one currency
+	PilotHour   float64  `yaml:"pilot_hour"`    // the most that a pilot costs an hour; on EC2 it is the bid
+	EgressPerGB float64  `yaml:"egress_per_gb"` // the price of a gigabyte that the pilots' machines send
+	Per         string   `yaml:"per"`           // `day` or `month`, in UTC (default all time)
 }
 
 // PilotConfig describes one pilot.
 type PilotConfig struct {
-	Cores       int            `yaml:"cores"`
-	GPUs        int            `yaml:"gpus"`
-	Memory      units.Size     `yaml:"memory"`
-	Disk        units.Size     `yaml:"disk"`
-	Scratch     string         `yaml:"scratch"` // the folder for that disk, on the worker
-	Time        units.Duration `yaml:"time"`
-	Idle        units.Duration `yaml:"idle"`
-	Notice      units.Duration `yaml:"notice"`
-	Tags        []string       `yaml:"tags"`
-	Reclaimable bool           `yaml:"reclaimable"`
-	Program     string         `yaml:"program"`    // tess, on the worker
-	TokenFile   string         `yaml:"token_file"` // on the worker
-	Proxy       string         `yaml:"proxy"`
-	Setup       string         `yaml:"setup"`
-	Args        []string       `yaml:"args"`
+	Cores       int            `yaml:"cores"`       // the cores that it lends; this is needed
+	GPUs        int            `yaml:"gpus"`        // the NVIDIA devices that it lends; such pilots start only for jobs that need one
+	Memory      units.Size     `yaml:"memory"`      // the memory that it lends
+	Disk        units.Size     `yaml:"disk"`        // the disk that it lends
+	Scratch     string         `yaml:"scratch"`     // the folder for that disk on the worker; without it, the back end is asked for the disk
+	Time        units.Duration `yaml:"time"`        // how long it may run, `setup` included; Slurm and budgets need this
+	Idle        units.Duration `yaml:"idle"`        // it ends after this long with no work (default four cycles)
+	Notice      units.Duration `yaml:"notice"`      // how much warning the site gives before it takes a machine back (default 30s)
+	Tags        []string       `yaml:"tags"`        // tags that jobs can `--require`
+	Reclaimable bool           `yaml:"reclaimable"` // whether the site may take the machine back (default true)
+	Program     string         `yaml:"program"`     // the path of tess on the worker, or `auto` to fetch it from the grid (default the factory's own path; `auto` for HTCondor and Kubernetes)
+	TokenFile   string         `yaml:"token_file"`  // a file on the worker with the site's token, so that the pilot's script need not hold it
+	Proxy       string         `yaml:"proxy"`       // the proxy or gateway through which it reaches the grid
+	Setup       string         `yaml:"setup"`       // shell commands to run before it starts
+	Args        []string       `yaml:"args"`        // more arguments for `tess pilot`, one to an item
 }
 
 // usableTime is the longest job that a new pilot takes. It needs a while to start, and drains before its end.

@@ -14,13 +14,13 @@ import (
 // CommandsConfig is the commands section of a site's file. Each command is run by
 // /bin/sh, and is told everything through its environment, never by substitution.
 type CommandsConfig struct {
-	Preset  string   `yaml:"preset"`  // gives the commands that are left out
-	Options []string `yaml:"options"` // the arguments of start
+	Preset  string   `yaml:"preset"`  // `pbs` or `lsf`, which supplies the commands that are left out
+	Options []string `yaml:"options"` // the arguments of `start`
 
-	Start string         `yaml:"start"` // gets the pilot's script on standard input
-	List  string         `yaml:"list"`  // prints NAME STATE [ID [REASON]] for each pilot
-	Stop  string         `yaml:"stop"`
-	Lag   units.Duration `yaml:"lag"` // how long list may omit a pilot after start
+	Start string         `yaml:"start"` // a command that starts a pilot, and gets its script on standard input
+	List  string         `yaml:"list"`  // a command that prints `NAME STATE [ID [REASON]]` for each pilot
+	Stop  string         `yaml:"stop"`  // a command that stops a pilot
+	Lag   units.Duration `yaml:"lag"`   // how long `list` may omit a pilot after `start` (default the `timeout`)
 }
 
 // Commands drives any system through the admin's commands.

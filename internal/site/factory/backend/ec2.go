@@ -25,20 +25,19 @@ const pilotTag = "tess-pilot"
 
 // EC2Config is the ec2 section of a site's file.
 type EC2Config struct {
-	Region   string `yaml:"region"`
-	Endpoint string `yaml:"endpoint"` // instead of the region's usual one
-	// Credentials is a file with an access key, a secret key and optionally a session token. Only
-	// if it is "sdk" are the SDK's usual places searched, the instance metadata service among them.
-	Credentials    string   `yaml:"credentials"`
-	Image          string   `yaml:"image"`
-	InstanceType   string   `yaml:"instance_type"`
-	Subnet         string   `yaml:"subnet"`
-	SecurityGroups []string `yaml:"security_groups"`
-	LaunchTemplate string   `yaml:"launch_template"` // by name, for all else
+	Region   string `yaml:"region"`   // the AWS region
+	Endpoint string `yaml:"endpoint"` // a URL to call instead of the region's usual one
+	// The SDK's usual places include the instance metadata service, so they are searched only on request.
+	Credentials    string   `yaml:"credentials"`     // a file with an access key, a secret key and optionally a session token; or `sdk` to search the SDK's usual places
+	Image          string   `yaml:"image"`           // the machine image's id
+	InstanceType   string   `yaml:"instance_type"`   // the one type of instance
+	Subnet         string   `yaml:"subnet"`          // the one subnet
+	SecurityGroups []string `yaml:"security_groups"` // the security groups for one type of instance
+	LaunchTemplate string   `yaml:"launch_template"` // the name of a template for everything else
 
 	// With either of these, pilots are started as a fleet.
-	InstanceTypes []string `yaml:"instance_types"`
-	Subnets       []string `yaml:"subnets"`
+	InstanceTypes []string `yaml:"instance_types"` // several types for EC2 to choose from; this needs a template
+	Subnets       []string `yaml:"subnets"`        // several subnets to choose from; so does this
 }
 
 // EC2 runs each pilot on a spot instance of its own, which ends with it.

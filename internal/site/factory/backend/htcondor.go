@@ -14,8 +14,8 @@ import (
 
 // HTCondorConfig is the htcondor section of a site's file.
 type HTCondorConfig struct {
-	CE        string   `yaml:"ce"`         // HOST[:PORT] of an HTCondor-CE; empty for the local pool
-	TokenFile string   `yaml:"token_file"` // a SciToken for it
+	CE        string   `yaml:"ce"`         // the `HOST[:PORT]` of an HTCondor-CE (default the local pool)
+	TokenFile string   `yaml:"token_file"` // a file with a SciToken for it
 	Submit    []string `yaml:"submit"`     // more lines for the submit file
 }
 

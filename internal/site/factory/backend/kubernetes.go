@@ -18,15 +18,14 @@ import (
 
 // KubernetesConfig is the kubernetes section of a site's file.
 type KubernetesConfig struct {
-	Server    string `yaml:"server"`
-	CAFile    string `yaml:"ca_file"`    // empty for this machine's authorities
-	TokenFile string `yaml:"token_file"` // of a service account
-	Namespace string `yaml:"namespace"`
-	Image     string `yaml:"image"`
+	Server    string `yaml:"server"`     // the API server's URL
+	CAFile    string `yaml:"ca_file"`    // a file with the cluster's authority (default this machine's authorities)
+	TokenFile string `yaml:"token_file"` // a file with a service account's token, which is read again for each call
+	Namespace string `yaml:"namespace"`  // the namespace for the pods
+	Image     string `yaml:"image"`      // the pods' image, which is the system that jobs see
 
-	// These are merged into each pod, and into its one container.
-	Pod       map[string]any `yaml:"pod"`
-	Container map[string]any `yaml:"container"`
+	Pod       map[string]any `yaml:"pod"`       // fields to merge into each pod
+	Container map[string]any `yaml:"container"` // fields to merge into its one container
 }
 
 // Kubernetes runs each pilot as a bare pod. A Job would replace pods behind the factory's back, and hide a quota's refusal.

@@ -17,12 +17,12 @@ import (
 
 // SlurmConfig is the slurm section of a site's file.
 type SlurmConfig struct {
-	Account   string         `yaml:"account"`
-	Partition string         `yaml:"partition"`
-	QOS       string         `yaml:"qos"`
-	MinTime   units.Duration `yaml:"min_time"` // lets backfill shorten a pilot to this
-	Nodes     NodeRange      `yaml:"nodes"`    // whole ones in each job; see Backfill
-	Options   []string       `yaml:"options"`  // more arguments for sbatch
+	Account   string         `yaml:"account"`   // the account to charge
+	Partition string         `yaml:"partition"` // the partition to submit to
+	QOS       string         `yaml:"qos"`       // the quality of service to ask for
+	MinTime   units.Duration `yaml:"min_time"`  // lets backfill shorten a pilot to this time
+	Nodes     NodeRange      `yaml:"nodes"`     // asks for jobs of this many whole nodes, as in `8-256`, with a pilot on each
+	Options   []string       `yaml:"options"`   // more arguments for `sbatch`
 }
 
 // Slurm runs each pilot as a one-node job that has the pilot's name.
