@@ -26,7 +26,7 @@ func TestTutorial(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = localgrid.Down(filepath.Join(dir, "grid")) }) // in case the script stops early
-	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", shellBlocks("tutorial.md"))
+	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", shellBlocks("physicists/tutorial.md"))
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONPATH="+must(filepath.Abs("../../python/src")))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
@@ -56,7 +56,7 @@ func TestHTTPExample(t *testing.T) {
 		t.Skip("needs curl and jq on PATH")
 	}
 	g := gridtest.Start(t, gridtest.Small())
-	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", shellBlocks("api.md"))
+	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", shellBlocks("reference/api.md"))
 	cmd.Dir, cmd.Env, cmd.Stderr = g.Work, append(os.Environ(), "TESS_CONFIG="+localgrid.ConfigPath(g.Dir)), t.Output()
 	if out, err := cmd.Output(); err != nil || string(out) != "hello from job 2\n" {
 		t.Errorf("got %q, %v", out, err)
