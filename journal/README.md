@@ -4,6 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 as it was then; [names](names.md) says what has been renamed since. The [manual](../README.md#documents) describes tess as it is.
 
 [`bugs/`](bugs) has a file for each cause of a bug that was fixed: who found it, how it showed, the fix, its test and its cost.
+Many entries end with the exact rules and thresholds of release 0.7, which the manual leaves out. The [full notes of earlier releases](releases-to-0.6.md) are here too.
 
 ## Scheduling
 
@@ -145,6 +146,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Checking the promises under load](promises.md)
 - [What the checker's warnings were](warnings.md)
 - [Figures up to release 0.4](figures-0.4.md)
+- [Figures from release 0.5 to the early builds of 0.7](figures-0.7.md)
 - [Checking what users and operators do while nodes fail](users-check.md)
 - [The test suite on two cores, and the faults that overlap found](test-suite.md)
 - [The heavy night: its scenarios, its model, and where its time goes](heavy-night.md)

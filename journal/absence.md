@@ -40,3 +40,29 @@ catalogue's paths under it, and for each origin and folder one unlisted file is 
 Take two clusters: one with servers A and B, of which the manager dropped B before the origin first started, and one that only ever had A. Every request gets the same answer from both, and the catalogue is empty for both.
 So no rule can add the second and refuse the first. The count must come from outside, and `dataset add --expect-files N` takes it. On a real XRootD cluster in that state it refused 3 files for 6.
 It is not demanded, since most archives are no cluster and most users have no second catalogue.
+
+## The exact rules in release 0.7
+
+A disk that is not mounted lists as an empty folder or, under autofs and ZFS, as no folder at all. The archive is immutable, so a file that an origin has been
+seen with is there until **its own folder** shows other entries and not it, on each data server of a cluster, or until an admin says that it is gone:
+
+```sh
+mv /archive/pool/new /archive/pool/2026
+tess dataset add pool pool/            # refused: the folder "pool/new" has had files, and is not at origin-1
+tess admin forget origin-1 pool/new
+```
+
+Until then, adding a folder or pattern that reaches it is refused, and jobs wait unless another origin can serve the file. The refusal and `tess grid --check` give the command.
+It needs the origin to be up, covers only the files that the origin does not show then, changes no dataset, and lapses for a file that is added again. The record is in the catalogue, so it outlasts an origin's disk.
+
+A folder that has moved to another origin needs no command to be read there, if that origin was in the grid and lacked it when it was added. If both had it, the other's copy
+may be of an older version, so the first read of a file with no checksum waits.
+
+A path that the origin was never seen with is missing if the nearest folder above it has other entries. A bucket must have some object under its prefix. A plain HTTP server can show that a file
+is missing only by still serving one nearby, and can never show it of a folder. A named file needs only one origin.
+
+`dataset add` also refuses a folder that is empty anywhere if it is named or a pattern without `**` fits it. Remove a folder that is meant to be empty, or put a file in it.
+A new origin or data server with no files yet needs one folder, of any name. Any other empty folder that the paths or patterns reach, except `lost+found`, is refused unless `--skip-empty-folders` says that it is unused.
+That includes one that is empty on some of a cluster's data servers and has entries on another, even if it is named. The option does not cover the top of an export, or a folder that has had files which the dataset would take.
+
+A listing may take any time while it gets on. It fails once an origin has listed nothing for 90 s.

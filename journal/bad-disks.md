@@ -55,3 +55,36 @@ together, so a second test fails each call of an opening in turn. It found no wr
 A member whose disk filled or rotted while it ran used to exit. After a failed write Pebble cannot be closed, keeps its lock and may go on writing,
 so reopening in the same process would need a fence around its files and leak its memory. The process now runs itself anew, which to the
 disk and the gate is a crash. The signal that a parent asked for at its own death belongs to one thread and would have been lost by that, so it is set again.
+
+## The exact rules in release 0.7
+
+| Failure | Effect |
+|---|---|
+| The leader is stopped with `SIGTERM` | It hands over first. |
+| The leader is killed | The others see its connections close and elect another, without waiting for a timeout. |
+| The leader freezes, loses power, or can send or hear nothing | It is replaced after 1 to 1.5 s of silence. One that is only busy, and still answers the calls that members forward, gets 3 s more. |
+| The whole network stalls | The leader keeps office if messages flow again within 2 s. It says when it hears no majority, and only followers that have had no gap themselves replace it for that. |
+| The leader's disk hangs, in reads or writes | After 2 s it hands over to a member that has caught up and is at least three times as quick. A member whose reads hang fails `tess grid --check`. |
+| The leader is too low on disk to take new work | It hands over to a member that has room. |
+| The leader cannot reach two stores or more | After a lease it hands over to a member that reaches more. |
+| The leader cannot reach an origin | Likewise, but not to a member that is short of stores or of disk. `tess grid --check` fails while an origin reports to the leader and does not answer it. |
+| The leader's link is slow | It hands over once a majority has taken over 200 ms to echo 32 KiB, four times in a row, if half of the other members are four times as quick. `tess grid --check` names it until the link recovers. If the link was slow only under a leader's load, later leaders stay, for ten minutes at least. |
+| The leader's link loses large packets | Twice a second a heartbeat and its reply are padded to 10 KiB, so the leader falls silent and is replaced. |
+| A read fails | The matchmaker starts again. It sets its state aside, as below, only if a majority has theirs without it; otherwise it keeps trying. |
+| Most disks are slow | Commits are as slow. Members tell each other how long their syncs take, and give an election three times that of the quickest majority. |
+| Messages are slow | Members that campaign together stand back for the one with the best log, so votes seldom split. |
+| A file is damaged, cut short or missing | That matchmaker starts again, renames `replica` to `replica.damaged-TIME`, logs an error and rejoins with an empty disk. Delete that folder once it votes. A grid's only matchmaker refuses to start instead. |
+| A table rots unread | Each matchmaker reads all its tables when it starts, and again after a lease, or 100 times as long as that took. `tess grid --check` waits for the first reading. A grid's only matchmaker goes on, and fails the check. |
+| Damage takes only the newest writes | The disk counts as old; see below. A grid's only matchmaker syncs each write's number to a second file, so it notices, and refuses to start. `tess admin backup FILE --dir` saves the rest. |
+| The log's code panics | That matchmaker logs the stack, and starts again. |
+| The `identity` file is damaged | It is made again from the `--join` token. A cache or origin that thereby joins another grid drops its copies. |
+| A disk fails or fills | That matchmaker logs why, waits until there is room, and starts again. |
+| One clock jumps | Entries, tokens and pilots' sessions carry the leader's time unless it is over 5 s from the median of the voters' clocks (of two in the middle, the nearer to applied time), and applied time goes back only when most clocks agree that it is over a minute ahead. What happened meanwhile keeps the wrong date. If most clocks jump ahead, jobs' waiting limits run out early. |
+| A matchmaker returns with an old or empty disk | It does not vote until it has caught up; see below. |
+
+A matchmaker starts again by running its own command anew, under the same process id, so it needs no supervisor for that. Its log says
+why it gave up a leader, or its own office. Performance has the time until commits resume under load.
+
+A caller keeps one connection to the leader, and gives it up after 1.8 s without an answer to a ping. If another member takes over 0.9 s to connect,
+it dials the next as well, and uses the first that is ready. Matchmakers stay connected to each other, so an election needs no handshake.
+Entries travel on a connection of their own, and a snapshot on several. Between distant members, `net.ipv4.tcp_wmem` bounds the log's rate.

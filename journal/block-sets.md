@@ -1,7 +1,7 @@
 # Planning by sets of blocks
 
 The planner knew files and their 64ths. Columns interleave, so no 64th of a file that is read by column is ever whole. Such jobs were let in to fetch as they ran, and `columns` took 2.2 times its bound with 90% of its work done at 1.05.
-[The manual](../docs/design/links.md#columns) has what was built. Figures are simulated, at 1,000 slots unless they say otherwise, and give the finish over the bound as a mean and its worst seed.
+[The last section](#the-exact-rules-in-release-07) has what was built. Figures are simulated, at 1,000 slots unless they say otherwise, and give the finish over the bound as a mean and its worst seed.
 
 ## What it gains
 
@@ -93,3 +93,23 @@ All three were in release 0.6.
 | A pilot that had emptied for a wide job was never served again if the caches were full of pins just then. | Seed 16 of `small-caches` never ended, with 95 pilots free. | The reservation ends. |
 | Each file of a second copy ranked lowest, and so pushed out the one before. | In that night seven links copied the same two files for ever. | The region that lacks least ranks them as ordinary: 1.63 to 1.61, which is within noise. |
 | An idle cache spoke every ten seconds, and a new leader waits one. | In `TestOverlappingColumnsLeaveTheOriginOnce` each election cost 9 s. In one run of five, two files were not counted as staged, probably since their orders went to the other cache. | The leader asks. The test went from 43 s to 26, and passed six times of six. |
+
+## The exact rules in release 0.7
+
+A task whose columns are named or learned has a **selection**. Its jobs lack, value and take room for only the blocks of that selection,
+and are ready once a cache says that it holds them all. Everything else on this page applies to them as to other jobs.
+
+An order is for a whole file or for some of its readers' selections, whichever gains most for each byte. Say one task reads `pt`, `eta` and `phi`, and
+another those and `mass`. One order then brings four columns for both. A third task that comes later costs only the blocks that are new.
+
+The leader never sees a block's number. For each copy it knows the whole 64ths, up to 64 selections, and the bytes. Caches measure each selection's size,
+and the leader estimates overlaps from the columns' names. A wrong estimate costs only time. A new leader hears what is held from the caches.
+
+| A file is staged whole | Because |
+|---|---|
+| For a job that has given up waiting for a read | It reads more than its task's columns. |
+| For `--stream=file`, unless three quarters of the cores that fit the task have FUSE | The other pilots copy whole files. |
+| For its 65th selection in a region | A cache remembers no more. |
+| By a cache that cannot find the columns, or one of release 0.6 | A whole file serves every selection. |
+
+Ranks and pins are by file. Evicting any of a file's blocks ends its selections, and ordering them again fetches only what is missing.

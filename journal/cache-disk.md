@@ -27,7 +27,7 @@ Room is claimed with `fallocate` before the fetch. Otherwise a full disk would f
 
 ## What we know
 
-`docs/design/caching.md` has the start with a million files and the rate from disk. A seeded test cuts, zeroes, removes and rolls back files between restarts, and demands right blocks
+[The figures](figures-0.4.md#caches) have the start with a million files and the rate from disk. A seeded test cuts, zeroes, removes and rolls back files between restarts, and demands right blocks
 and the size limit throughout.
 
 Not measured: the index at 50 TB, where its 1.6 GB must be read at each start. Recency of use is not saved, so after a restart eviction within a rank starts from the index's order.
@@ -65,3 +65,19 @@ cost more for each byte. Such a cache also has 7 million files in one folder, wh
 A test that fills a cache with files that just fit failed now and then on two busy cores, with one segment fetched twice. A cache frees room for what its link could bring in the next few round trips. A
 busy machine makes loopback look like a long, fast link, and the last read then evicted for blocks that nobody had asked for. Several hundred runs did not fail, but logging showed the estimate at its
 limit in many, and forcing it there gave the same message every time. The fault was the cache's: a reader now frees no more than the rest of its request.
+
+## The exact rules in release 0.7
+
+A file is stored in segments of 64 MiB, or less in a cache under 1 GiB. Each is one file under `segments/` with only the blocks that were
+fetched. Blocks are never synced, and `index` is a hint: after a power cut, whatever fails its check is fetched again. At a start
+the cache loads the index and serves, and meanwhile removes files that the index does not know. After a crash it stores no new block until that is done. Memory is about 200 bytes a file, 100 a segment, and 4 for each run of blocks that is held.
+Each block lies with its whole proof, which adds 3.5% to a file of 2 GB.
+
+A cache has at most 64 reads and 64 writes out to each disk, or twice its cores if that is more. Other readers wait in order, with heartbeats, even for blocks that are in memory.
+
+So that a hard disk streams, a long range gets its room in pieces of up to 32 MiB, and a read of 512 KiB or more is loaded in **sweeps** of up to that length, two at a time.
+A disk that has proved faster than about 400 MB/s gets none. Sweeps shorten to 1 MiB as needed to keep all readers' within a quarter of the machine's memory. Columns are too scattered for that, and need flash.
+
+Room on disk is claimed before a fetch. If the disk is full, the cache shrinks by an eighth for a minute, by evicting as usual.
+
+Changing `--size` keeps the blocks, unless it shrinks a cache to under a quarter of its first size and under 512 MiB.

@@ -62,3 +62,51 @@ With the real planner, one modelled disk and flash that was empty at first, six 
 
 With 16 streaming jobs on the modelled disk it said 153 MB/s, and `grid --check` gave its warning. The price is that an idle cache cannot be called too slow before the night begins.
 It is a warning, and not a failure, because upgrades wait for the check to pass.
+
+## The exact rules in release 0.7
+
+### Many disks
+
+`--disk DIR[=SIZE]` may be repeated, and `--size` is then the size of each that names none. `--dir` keeps only the cache's identity and a few small files, unless it is named as a disk too,
+which is how a cache that gains disks keeps its blocks and saves. Each file lies on one disk, chosen by rendezvous hashing weighted by size, and each disk has its own index and evicts by itself.
+Disks may be added, removed, renamed or reordered at a restart. Only a removed disk's files are fetched again.
+
+Saves and parts lie on one disk, within their share of that: the first that has some, or else the first. A file larger than its disk passes through it.
+
+### When a disk fails
+
+A failed disk is set aside: the leader is told that its files are cold, and they are fetched onto the other disks as they are needed. `tess grid --check` names it.
+When it returns it keeps those that were not.
+
+| A disk is set aside when | Until |
+|---|---|
+| Writes have failed for a quarter of a lease | A trial write succeeds. |
+| A call has not returned for half a lease (at least 10 s) | It does. Readers that wait there move on. |
+| It keeps failing to read a block that was just fetched | Two leases have passed, and twice as long each time that it fails again. |
+| It is far slower than the region's other disks | It has rested, and a trial write is quick. |
+| It has not loaded 30 s after the start, and another has | It has. |
+| It cannot be opened at the start | The next start. A replaced disk also needs one. |
+
+### Flash
+
+`--flash DIR[=SIZE]`, which may be repeated too, holds further copies of what the plan says will be read. Each disk copies to it what it holds of pinned files, and then of those that are needed soon,
+in the order in which the leader named them. When flash is full of such files, the next waits until one is done with. Readers use flash for every block that it has.
+
+Flash never has the only copy, does not count toward the cache's size, and evicts without asking the leader. If it fails, readers go to the disks, and nothing is fetched again.
+
+### How fast a cache can serve
+
+A cache divides what it has served in about the last half lease by the share of its busiest part that this took, and tells the planner the result.
+
+| Part | Is in full use when |
+|---|---|
+| Disks, or flash | Each has eight calls or two sweeps under way. |
+| Cores | All are busy. Serving is charged at most 2 s a GB, since filling and saves use them too. |
+| Network | It sends at the sum of its cards' speeds, if all state one. |
+
+The figure errs high under a light load, and is right once readers queue. After a start it is the network's speed, or unknown, until the cache has served a little.
+`tess grid --check` warns, and still passes, when a cache has lately been over 80% in use and more than a tenth of its region's busy cores wait for data:
+
+```
+region r0's caches are too slow for its slots: 11 of 16 busy cores wait for data, and r0-cache-0 can serve no more than 153 MB/s; add flash, disks or caches
+```

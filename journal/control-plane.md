@@ -124,3 +124,43 @@ From reading: during an election every member refuses calls, so a relay could co
 Keeping followers' schedulers warm would remove the 0.6 s in which a new leader rebuilds its pilots, at the price of the leader's
 memory on every member. A loop for each region would lift the bound on the rate, but fair share is global. A window without pointers
 would halve what a collection marks. A quarter of what the leader allocates is HTTP/2 for the relays' calls, which a line would save.
+
+## The exact rules in release 0.7
+
+### Pilots, relays and leases
+
+A pilot keeps one request waiting at a relay. The request lists all that the pilot holds, and the answer all that it has yet to learn, so lost and repeated messages are harmless.
+Relays batch requests to the leader, reports first, and repeat them when the leader changes. A binding is revealed only once it is logged.
+Requests, batches and commands are all cut by bytes.
+
+| Event | Effect |
+|---|---|
+| A pilot is silent for a lease (60 s) | Its jobs may be bound elsewhere. If it returns first, it carries on. They show as running until they are rebound, or for five leases. |
+| Its connection breaks | It gets no more work, and its lease ends in half a lease unless it is heard. |
+| It starts again under the same name | The old lease ends as soon as the old connection has broken. A namesake takes nothing from a pilot that is at work. |
+| Its disk hangs, or no store answers it | It says so after about a lease, gets no work, and `tess grid --check` and `why` name it. Two leases later the jobs that are stuck may be bound elsewhere, at no cost in tries. The two leases start again, up to ten times, when another pilot recovers from the same trouble. Finished jobs stay while under two stores are up, and with one up every pilot gets work. A job that has moved for that starts only once a store answers its new pilot. After two moves they go only to a site where a job has committed meanwhile, and after ten they stay; one that has yet to start has ten more moves to any pilot. A job that nobody takes from a hung disk is queued again after `max_wait`. |
+| No relay of a region is heard | Its pilots get five leases. Their jobs and the region's stock then run elsewhere last. |
+| A new leader | Leases start afresh. Nothing is bound until the caches have said what they hold, or for a second. |
+| A cache is silent for two leases | What it held counts as lost until it returns. |
+| Fewer than two stores have room | Nothing is bound. |
+
+### A pilot's connection
+
+A pilot calls its relay over one TLS connection, upgraded from HTTP/1.1 at `/line` to `tess-line/1`, that carries
+length-prefixed `LineCall` and `LineReply` messages (`api/pilot.proto`). Each call bears the pilot's session.
+A request is at most 2 MiB. A quiet connection is pinged about every 3 s.
+
+### Limits
+
+- One goroutine on the leader makes every scheduling decision, which bounds the rate near the measured one.
+- That goroutine runs several times slower while Go collects garbage: for about 0.1 s with 20,000 pilots, and 0.4 s with 250,000. Matches then
+  wait up to as long. To make that rare, a leader lets its heap grow between collections by up to 64 KiB for each running job and 2 GB in all, unless `GOGC` is set. `GOMEMLIMIT` is obeyed.
+  A heap under 2 GB may always double, and one over 5 GB grows by two fifths.
+- A match waits for a sync on a majority of matchmakers. Give them disks that nothing else saturates.
+- A leader that is short of processor time while a crowd of pilots arrives can be replaced, since its heartbeats wait in Go's run queue with the crowd.
+  That costs one failover, and failovers are slower on a starved machine. Give matchmakers cores of their own.
+- A new leader takes about 20 s to read 250,000 running jobs and refill its view of the queue. It carries the peak meanwhile, with little to spare.
+  With 500,000, in one run on saturated cores, commits resumed after 6.5 s and it knew every job after 48 s.
+- A relay gathers the renewals of fully busy pilots for 1/200 of a lease, 0.3 s by default. A cancellation can reach a pilot that much later.
+- The leader's memory follows the pilots more than the queue: about 14 kB a pilot at 250,000 and 7 kB at a million, with garbage and the waiting jobs that the scheduler
+  keeps in view, up to four for each core and a million in all.

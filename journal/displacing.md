@@ -106,3 +106,17 @@ short delays added up, the longest for jobs that read parts of files, which the 
 
 Fair share is recalled from the queue's daily accounts, and a task's run time from its committed jobs' total. Both were already logged, so no
 format changed. A decayed sum in the log would be exact, but every replica would have to compute `exp` to the same bit.
+
+## The exact rules in release 0.7
+
+A job with `--checkpoint` that has saved once may be asked to save again and give up its slot. It has a lease to do so. The attempt shows as
+stopped, costs no try, and the job resumes from that save. Its successor is bound at once, and the pilot starts it when the room is free.
+
+| A job gives way to | When |
+|---|---|
+| A wider job | Its pilot is reserved for that. Jobs in steps end with their present step instead, and the rest waits as a piece. |
+| A longer job | That may need more than the time that the queue will take. Nearly finished jobs step aside, and their short remainders end the night. Jobs in steps end with their present step. Light and lagging users give way only to their own jobs. |
+
+A job gives way at most four times. Small tasks never do, nor jobs that stream what their region lacks, nor ones that have waited for their inputs for a tenth of their own time so far, and of a typical job's.
+
+A job that is held up by its own machine or link is moved or raced.

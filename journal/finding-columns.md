@@ -92,3 +92,14 @@ Named and learnt, it broke no promise, in 1.65 and 2.15 times the bound. The wor
 
 - Each run of blocks is a request, 427 for the first file. Staging columns costs cache and origin 8 to 12 CPU s a GB, against 5 for whole files, and ran at 200 to 230 MB/s against 340 to 440. One request for many runs should close much of that.
 - Files that are made to take a helper's full 10 s would slow a cache's other orders by column. Helpers are not shared out by user.
+
+## The exact rules in release 0.7
+
+An order may name selections, each the columns of some task. The owner first fetches the file's description, which every
+reader needs anyway, and has a helper process find the columns' baskets or pages in it. That takes about three round trips, so it is done for up to 32 of a source's orders before their turn.
+The order then fetches only the blocks that those lie in. Both steps fetch as any order does, so they work from a lender while the origins are down, and from the stores.
+
+The cache tells the leader which selections it holds whole, up to the latest 64 of a file, and keeps them in its index. It keeps no ranges: the loss of any
+block ends all the file's selections, and evicting one needs the leader's leave. Ranks and pins go by file.
+
+At most eight helpers run, each with 1 GiB and 10 s for a file. One that waits a second for bytes is given to another order. If the columns cannot be found, the file is staged whole.

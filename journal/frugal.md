@@ -73,3 +73,34 @@ Whether P4 should outrank finishing in such a night is a question about the prom
   Between the two it was neither passed through nor let in. One simulated night did not finish, which is how I knew. Both now use one measure.
 - Room for a streaming job was set aside by its misses, which can be half of what it reads. On real processes eight such jobs overbooked a cache and waited on each other.
 - The model evicted pinned files for a job that passes through, which real caches no longer do. Its count of pinned evictions now means only that pins overbooked a cache.
+
+## The exact rules in release 0.7
+
+### What the caches keep
+
+Caches evict in this order:
+
+| Evicted | Files |
+|---|---|
+| First | Files that were staged for one job, and that no other has read or waits for |
+| | Copies that another region holds too |
+| | Last copies that no job waits for, and files of jobs that could run here but have another home |
+| | **Wanted**: what jobs that are ready nowhere have so far, and one copy for other regions to copy |
+| | **Needed**: files of jobs whose home is here, and those being staged or copied |
+| Last | **Pinned**: files of running jobs |
+
+The planner counts the bytes of the last three kinds in each cache, and orders only what fits beside them. A job is bound only while running jobs' inputs fit in the
+five eighths of each cache that saves and parts cannot take. A job that needs over half of that may use the whole cache.
+
+### When the caches are too small
+
+P4 lets a region fetch 1.3 times its distinct bytes from origins. The planner keeps a ledger of what each region has had in the last 720 to 1,440 leases (12 to 24 hours),
+and rations that allowance. Caches tell a new leader of their last 50,000 orders, so the ledger outlasts an election, except for what jobs fetched as they ran.
+
+| A region | Then |
+|---|---|
+| Holds over a tenth of its caches for jobs that are ready nowhere | It finishes those before it begins others. |
+| Has refetched under 4%, counting what its evictions will cause | Its link evicts wanted files freely while slots are short of work, and needed ones for a small task. |
+| Has refetched more, or is the only region and must fetch over 1.4 times what its caches hold | It is **frugal**. Its link takes whole jobs, first those that let most bytes go for good for each byte fetched. It waits for room, and evicts wanted files only once nothing runs or slots have stood idle for 8 typical jobs' time. Due jobs get a ninth of the link, unless they are of small tasks. |
+| Would pass 10% | The job goes to a region that has not had its files, or can afford them. |
+| Would pass 10%, and so would all the others | The job goes last, to the region that is least over. If it streams, it fetches only what it reads. It is never left undone, so 1.3 can be passed. |

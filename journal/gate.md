@@ -98,3 +98,58 @@ see had it never existed, so any rule that elects in one case elects in the othe
 
 Only a witness outside the disk could tell a plain restart from a rollback, such as a counter in shared memory. It would help after a kill but
 not after a power cut, and would put state outside `--dir`. Not built.
+
+## The exact rules in release 0.7
+
+### Recovery at each start
+
+A disk restored from an old image has forgotten votes and acknowledgements, and cannot be told from any other. Voting at once
+would let a member that lacks an acknowledged entry be elected. So every start takes no part until one of these has happened:
+
+1. **Every other member has reported** its term and last entry, twice without restarting. The member takes the highest term with
+   its vote spent. Until its log is as fresh as the best reported, it does not campaign and votes only for candidates that are.
+   This is the usual case, and takes two round trips.
+2. **The others have replaced it**, which they can if they are a majority without it. It gets a new id, catches up as a learner
+   and is promoted. An empty disk goes this way, and so does any disk after a second without some member's report.
+3. **The silent members are demoted, and the others have reported** and have not restarted themselves.
+4. **An operator has declared the silent member lost.**
+
+Only members are asked, so a quorum of those that stay must hold every entry. Where its copy could be the deciding one, a member
+acknowledges nothing from its own removal on.
+
+Heartbeats name the last entry that the leader believes a follower has. A follower that lacks it forces an election, which
+makes the leader forget.
+
+The price: with three members, one down and one restarted means no leader until the third is back. After a full stop, any group
+waits for all its members. No rule can do better: an entry may be on the restarted members, before their disks were put back, and on the silent one alone.
+
+### One history
+
+A disk from when the group had one or two members does not know whom to ask. So tokens and servers are witnesses too. Each token
+names the point in the log at which it was issued. Each store, cache, relay and origin keeps the newest point that a leader has shown it, in
+the file `history`, and names it in every call. A leader whose past lacks that point refuses the call, so no store obeys its tombstones.
+
+| A leader | Stops when |
+|---|---|
+| Of one or two | Any matchmaker knows a later membership, any server has seen what it lacks, or its own `--join` token or a caller's was issued at a point that it lacks. After a restart it keeps users waiting for a second, so that the others are heard first. |
+| Of three or more | Most servers have seen what it lacks, as when every disk has been put back. Fewer are refused, and their logs say what to do. |
+
+A leader that has run among three counts as one of three until it restarts, also while a member is replaced. After a removal, one server
+that has followed a restore is only refused.
+
+A leader that stops marks its disk, and takes no part even after a restart. When it meets the present members it copies their state. If there are none,
+restore any backup, such as one made from its folder.
+
+Such a disk that is cut off from every matchmaker and server has no store to take its entries, so it tells users nothing. After each start, a leader of one or two
+also needs all the stores but one to confirm that they have seen no other history.
+
+### One process for each member
+
+A member takes part from one address only. A folder that is started at another asks the leader for a new id, and keeps its state. If no leader has
+given it one after 3 s, as when most members move at once, each of the others stops listening to the old address, and it keeps its id.
+At an address that the others cannot reach it asks for neither.
+
+| The old folder | Effect |
+|---|---|
+| Is still running | The copy waits, and takes over when the old one stops. |
+| Starts again after the move | It neither votes nor reports, and exits once it reaches the new one. If the new one has been silent for 10 s, the leader gives the old folder a new id, which undoes the move. |

@@ -38,3 +38,21 @@ when its turn comes, and the test took 6 s (one run each, on a busy machine).
 On real processes, `stampede` (seed 1, scale 0.12, one run on a saturated machine) copied 32 of the 254 MB that entered regions from other regions, with no violation.
 Each region's bytes from origins and lenders, as their logs had them, came to within 1% of the count on its link.
 Tests make a lender die, freeze, lose its connections, garble bytes, lose its disk, lie and stall while a crowd reads, and demand that each block is stored once.
+
+## The exact rules in release 0.7
+
+A staging order may name a region that holds the file, which the planner does when the file's origin has an `egress` cap or is slow.
+The file's owner here then asks its owner there, and the next two caches in that region's order, before any origin.
+Readers of the file use the same source for as long as the order stands.
+
+A cache lends only what it holds. It never fetches or forwards for a borrower, lends only to caches, and cannot be made to drop a copy.
+Loans use the origins' protocol over HTTPS, share the link's window, and are proved against the catalogue's hash. A file with no hash yet is not borrowed.
+
+| The lender | Then |
+|---|---|
+| Lacks a block, or finds it damaged | The rest of the order comes from the next lender, or an origin. |
+| Is down, frozen or cut off | The same, at once or after a quarter of a lease (at least 3 s). It is not asked again until it answers a probe. |
+| Sends wrong bytes, or only heartbeats | The same, and it is not asked for two leases (at least 24 s). |
+
+Blocks that had already come are kept, so a change of source repeats at most the runs that were in flight.
+`tess cache --access-log FILE` gets a JSON line for each run lent to another region, in the origins' format.

@@ -83,3 +83,17 @@ Real processes, a 10 MB/s link, 150 files that another region holds behind a thr
 | 0.2 and 0.6 | 0.8 | 0.53 | 0.62 |
 
 The planner stops adding sources once 0.7 of a link is covered. Where no path is slow, staging side by side changed nothing beyond the noise: 1.49 against 1.56 times the bound on one `stampede`, and 1.63 against 1.53 on one `split-inputs`, with the old planner on a saturated machine.
+
+## The exact rules in release 0.7
+
+A cache measures its rate over the link and the round trip, and keeps in flight two to four times what the link carries in a round trip (the longest among the servers in use) plus
+10 ms, and at least 192 KiB. Runs are of 10 ms, up to 4 MiB, over as many HTTP/2 connections as the window needs. Readers have such a window to
+themselves. Staging gets what they leave of one. It takes each source's files in the order given, and sources share the window, so a slow one leaves the link to the others. A file that its origin is still hashing, or waiting for, leaves the link until it is ready.
+Up to 128 files are staged at once, or 4,096 with those whose archive has stalled, which the leader is told of.
+The measured rate fades within a few dozen round trips, so after a pause the window opens again from its least size.
+
+A slow transfer is left alone, unless another server does far better. A run is given up when its origin has sent this cache nothing for a quarter of a lease (at least 3 s, doubling
+on retries), or only heartbeats for three times that: ten times, if no other origin is left to ask.
+
+If the operator has set the region's `link`, the first of its caches by name schedules every run under that cap, readers' first, and what the region lends under the same cap outwards.
+Any cache can so have the whole link. Caches that cannot reach each other each keep to the cap alone.

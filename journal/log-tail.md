@@ -91,3 +91,53 @@ whose load was about 100 on 32 cores. The first build has the tail switched off,
 | From killing the leader to a commit | 0.30 s (0.21 to 0.57) | 0.27 s (0.23 to 0.30) | 0.25 s (0.19 to 0.25) |
 
 The noise is larger than any effect, so this rules out only a large cost. It shows no gain from sending early, which should be one round trip and one sync; distant stores were not measured, nor a state of gigabytes.
+
+## The exact rules in release 0.7
+
+### The log's copy on the stores
+
+The leader sends each entry to three stores, central ones at different sites if there are that many, at the same moment as to the other members. No answer leaves it until two stores have
+synced every entry that the answer can reflect, so one store that is slow or dead costs nothing. That holds for reads too, and for what pilots, caches, origins and stores are told.
+If one of the three stops answering, another store takes its place. A grid with a single store needs only that one.
+
+Each of them keeps one copy of the state and the entries since, in its folder `tail`. The leader sends a new state when the entries pass twice its size, or 4 MiB, so the folder
+takes at most about five times the size of a backup, or 8 MiB. A store keeps that much of its disk free of outputs. If the queue outgrows that on
+nearly all the stores, new work is refused with a time to retry, so that `tess rm` can still be confirmed.
+A store reads the folder through from time to time, and is sent all of it again if it is damaged.
+The copy is sealed with the authority's key, which only matchmakers and backups have.
+
+| With fewer than two stores up | |
+|---|---|
+| Users' commands | Wait, and then exit 75 with the cause. One that was under way when the stores went may have taken effect, as when a leader dies. |
+| Running jobs | Keep their leases and go on. None starts or commits. |
+| Elections, `tess grid`, backups, and `tess admin` for tokens, servers and the layout | Work. What an admin changes meanwhile is on the matchmakers' disks alone until two stores are back. |
+| If the stores are lost for good | Start two with empty folders, under the old names or new ones. The leader sends them its state, and goes on. |
+
+So a new grid takes work once its first store has joined. An upgraded grid begins to wait for the copy when all its matchmakers and two of its stores run release 0.7, and those have it.
+
+### When the stores' copy is gone too
+
+`restore` says which of two kinds it has made. It cannot vouch for the whole history if it does without two stores or more, if the backup is further than the stores,
+or if the grid was still of release 0.6 or earlier. `--backup-only` asks for this kind, to go back to the backup on purpose. What came after the last entry that it has is then forgotten,
+which is why backups should still be recent.
+
+| After such a restore | |
+|---|---|
+| Tasks submitted since | Are unknown. Their outputs stay in the stores, which delete only on a logged tombstone. |
+| Uploads that nothing had yet used | Are unknown too, and count against no quota. A request that names one is told to send it again. |
+| Jobs that were waiting or running | Run again. What they committed since is kept, and not listed. |
+| Task ids, attempt numbers, file ids, dataset versions | Jump ahead in proportion to the grid's age plus a year, by the restoring machine's clock, which must be right. That allows for 1,000 tasks, one attempt of a job and one version of a dataset in each second. Two such restores in a row can give a version's number twice if versions came faster, or a backup was taken with the clocks behind. |
+| Outputs and sent files removed since | Stay gone, though their tasks are listed. Unfinished jobs of such a task run again, and fail if they need those files. |
+| Revocations, bans and retired keys since | Come back from the first store, cache, relay or origin that reports with its folder. Others' calls wait 2 s for that. The tokens of the restored matchmakers stay good. A ban that you lift after the restore stays lifted. |
+| A key rotation since | Locks out every token made with the new key, so give `--save FILE`. Servers keep their folders, and join again with their `--join` tokens, or new ones. |
+| All its keys were retired since | The first server's report retires them again, and the leader makes a new key. Three kinds of token outlast them, until you next retire: that of `--save`, those issued since the restore, and each listed server's until it has the new key. |
+
+### Limits
+
+| | |
+|---|---|
+| One command | 8 MiB. Larger tasks and datasets are logged in parts. |
+| Commands waiting for the log | 256 MiB; past that, callers are told to retry. |
+| Log kept on disk | 64 to 128 MiB of applied entries, and up to 1 GiB on a leader while a follower catches up. |
+| A store that lacks the log | Is sent the whole state, which begins again if its link passes nothing for about 5 s. After a restore, users wait until two stores have it. |
+| A follower that is further behind | Is streamed the whole state, in constant memory. It needs disk for its old state and the new one. |

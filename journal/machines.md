@@ -112,3 +112,88 @@ interruptions, and no try was used. All 24 stale results were rejected. The nigh
 
 Sessions have since been dated by the voters' median clock, and a running process no longer refuses certificates because its clock jumped. Neither has been tried here.
 
+## The two runs of 0.5 in full
+
+### Method
+
+`tessbench generate ordeal 8207 DIR --divisible 0.7 --scale 5.3 --regions 7 --length 2 --data 0.15`, spread as benchmarks describes: 35,031 jobs, and 1,209 pilots with 5,294 slots.
+Five matchmakers, two origins, three stores and the users had a four-core machine each, at a central site. Each region was a site, with three or four such machines for its caches and relays. The pilots shared 966
+one-core machines. Traffic went through tunnels, and the machines' speeds differ by up to two times.
+
+The regions' round trips to the centre were 100, 20, 30, 150, 15, 60 and 90 ms, written into `topology.json` too. Each region's link to the centre was shaped to 10.9 Mb/s, and control messages shared it with data.
+Pairs of regions were 40 ms apart, and only tess's own caps limited their rate.
+
+These faults came on top of steady reclaims. After a power cut, a server was started again within 15 s.
+
+| At | Fault |
+|---|---|
+| 29 s | An empty region with 40% of the slots joins; half the work is on one cold dataset. |
+| 77 s | Power cut, dropping unsynced writes, on a store. |
+| 101, 124 s | 30% of a site goes within a scaled minute: reclaimed, killed, paused or cut off pilot by pilot. The second site holds a fifth of all pilots. |
+| 129 s | Power cut on the leader, at peak. |
+| 144 s | The next leader is killed. |
+| 158 s | A cache loses its disk. |
+| 191 s | Power cut on another region's cache. |
+| 205 to 245 s | A region is cut off. The cut and its end each took about 20 s to reach every machine. |
+| 285 s | Power cut on an origin. |
+
+### Results
+
+One run, of a 0.5 build with an earlier planner. [The README](../README.md) has its plot.
+
+| | |
+|---|---|
+| **Violations of P1 to P6** | **0** |
+| Jobs committed once, with the right result; broken programs failed | 34,779; 252 |
+| Jobs cut; their pieces | 11,600; 56,478 |
+| Interruptions; stale results rejected; tries used | 3,000; 338; 0 |
+| Time to finish; over the lower bound | 425 s; 1.48 |
+| The same for all but the last 13 jobs | 390 s; 1.36 |
+| The same folder in virtual time, without the servers' faults or the region's partition | 355 s; 1.24 |
+| Bound slot time stalled | 3.4% |
+| Bytes in over bytes read | 2.7% |
+| Worst region's origin bytes over distinct bytes, with its cache's fault | 1.24 |
+| Save intervals redone per interruption: mean, p99 | 0.64, 6.2 |
+| From a program's end to its commit: median, p99 | 0.20, 1.0 s |
+| Longest gap in commits after losing a leader | 1.3 s |
+
+| Role | CPU seconds, all nodes | Largest resident memory |
+|---|---|---|
+| matchmakers | 1,200 | 627 MB |
+| relays | 800 | 88 MB |
+| caches | 2,290 | 302 MB |
+| origins | 106 | 68 MB |
+| stores | 410 | 175 MB |
+| pilots, with their jobs | 12,470 | 59 MB |
+
+CPU includes warming the caches. It lacks the time before their power cuts of the first leader, one store, one cache and one origin.
+
+In the two regions whose caches failed, 2.2 MB and 0.1 MB were fetched again while a job that reads them was bound there, with no fault to explain it. The checker warns of it, though it is within its allowance. By the origins' logs, the returning cache and its stand-in each had those blocks queued for the link. A stand-in hands such runs back, which that build did not.
+
+### A real analysis
+
+`tess.map` ran once over four files of 2 GB, 150 ms from four pilots, and two of the pilots lost power. It took 97 s, and its histogram equalled that of four local processes, which took 135 s.
+The region fetched 6.5 GB for 2 GB of columns. That run was before the planner's present rules for streaming jobs.
+
+### On 256 machines
+
+One run of `tessbench generate ordeal 8301 DIR --divisible 0.7 --scale 1.1 --regions 7 --length 2 --data 0.5`: 7,543 jobs, and 253 pilots with 1,100 slots on 222 one-core machines. Servers had two cores, and the
+joining region's caches four. Links to the centre were 7.5 Mb/s. The round trips, the faults and their times were as above, but the region's cut and its end each took about 3 s.
+
+| | |
+|---|---|
+| **Violations of P1 to P6** | **0** |
+| Jobs committed once, with the right result; broken programs failed | 7,498; 45 |
+| Jobs cut; their pieces | 2,823; 12,204 |
+| Interruptions; stale results rejected; tries used | 547; 57; 0 |
+| Time to finish; over the lower bound | 362 s; 1.25 |
+| The same folder in virtual time, without the servers' faults or the region's partition | 324 s; 1.12 |
+| Bound slot time stalled | 3.8% |
+| Bytes in over bytes read | 2.6% |
+| Worst region's origin bytes over distinct bytes, with its cache's fault | 1.15 |
+| Save intervals redone per interruption: mean, p99 | 1.0, 16 |
+| From a program's end to its commit: median, p99 | 0.17, 0.68 s |
+| Longest gap in commits after losing a leader | 0.85 s |
+
+Thirty interruptions cost more than one save, which the checker excuses where a fault has put the saves out of reach. At least 18 were in the region that was cut off, and those lost up to 39 s of work.
+In the region whose cache lost power, the link stayed full to the end, and some bound jobs waited two minutes for an input.

@@ -32,3 +32,37 @@ The trial was also too harsh to show a small gain, since the five grids shared o
 
 The leader goes on binding a job to every slot, however few of them finish. The next thing to try is to bind fewer while attempts are being lost, as TCP narrows its window.
 A real grid has a lease of 60 s and a machine for each server, so it is much further from this edge. Nothing has shown how far.
+
+## The exact rules in release 0.7
+
+A **key** belongs to its user. The same key and task return the first id, even when the queue or the quota is full, or it or a task before it has been
+retried or removed. The same key with another task is an error. Sent files count by their content. The client gives `cancel`, `hold`,
+`release`, `retry` and `rm` a key too, so a repeat after a lost reply gets the first answer and changes nothing.
+A refusal is logged too, each user's last 2,000, so that a copy of the request which comes late is refused as well. A submission
+that was refused may be made again under its key: the client tells its calls apart with a random `Tess-Call` header.
+
+| A submission is refused, with `Retry-After`, when | Limit |
+|---|---|
+| The user, or everyone, has too many unfinished jobs | `max_queued_per_user`, `max_queued` |
+| The user, or everyone, has too many unfinished tasks | 500,000; 1M |
+| The leader's disk is low | 1 GiB, or a tenth of a smaller disk, plus 512 B for each unfinished job |
+| Too many bytes of requests have arrived and wait | 72 MiB for a user, 256 MiB in all |
+| It has waited 2 s for a turn | 16 at once for a user, 256 in all |
+| It would take over 16 MiB once decoded, and has waited 10 s for a turn | 1 at once |
+| Its plan is over 1 MB, and it has waited 10 s for a turn | 1 at once for a user, 2 in all |
+
+A caller loses its room if it sends nothing for a minute, or has been sending for a second when another needs the room. Users take turns, so a newcomer waits for one request of each.
+The leader refuses before it uses the log. Status, `cancel` and the like are never refused if they are under 16 KiB, and long listings take turns on a quarter of its cores.
+
+| Refused for good past | Limit |
+|---|---|
+| Jobs in a task; inputs of a job; slices | 10M; 10,000; 10,000 |
+| A job's inputs, added up; a dataset's files | 8 PiB; 8 EiB |
+| Patterns that the braces in one stand for; the same times its length and its pairs of braces | 1,024; 4M |
+| Time to match a `--glob` against outputs, or patterns against the archive | 10 s, and 5 ms for each name |
+| A task's inputs, at about 8 B each, and its jobs' arguments | 256 MiB |
+| Command, environment and sweeps | 256 KiB |
+| One request, after any decompression | 64 MiB |
+| The same once decoded: about 150 B a listed job, and 500 B with labels | 512 MiB |
+
+A job that asks for nothing gets 1 core, 1 GiB of memory for each core, 1 GiB of disk beside its inputs, and no time limit.

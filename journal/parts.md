@@ -42,3 +42,19 @@ The pilot now remembers the hashes. CPU for each step, one run each on the same 
 In the second the saves cannot keep up, so a quicker pilot sends more of them and the caches pay most of the gain. The cure is for a cache to link the files that it has, and not
 to copy them. It was not built: a damaged file would then stay in every later save, where today the next save heals it, and a piece has few steps.
 Spacing saves out was rejected too, since a finished step is promised to be one.
+
+## The exact rules in release 0.7
+
+A piece that has run its steps frees its slot, and then stores its outputs and logs as a **part**, in the format of a save. The log records which attempt's
+part counts, and its hash. The job's merge fetches every part, checks that together they cover each step once, and runs as a whole job's merge does.
+
+| A part goes to | Copies |
+|---|---|
+| The caches of the job's home region, where the merge runs | Two, or one if it is over 256 KiB and comes from another region |
+| Or else, those of the region that made it | Two |
+| Or else, the stores: if it is over a sixteenth of a cache's `--size`, or the caches are full or away | Two |
+
+If no cache or store has a part, its steps run again at no cost in tries, and their new part goes straight to the stores, so a job ends though its regions cannot reach each other. Servers that are silent are waited for 5 minutes, and caches for as long as the piece ran, less the time of earlier merges, if that is longer.
+If the leader hears such a server, the merge moves to another machine after 5 minutes instead, up to three times.
+
+Parts may take an eighth of a cache's `--size`, apart from saves, and `tess_part_bytes` is what each holds. They go when their job commits, or expire as saves do. When that room is full, those older than 10 hours are handed to the stores.

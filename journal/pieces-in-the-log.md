@@ -53,3 +53,38 @@ which fails at random now fails a job in many pieces less often than a whole one
   would have run those again, against P6. Such a piece is now cut only once it runs again.
 - Gating on the matchmakers' reported vocabulary is not enough by itself: an old member that is down reports nothing, and would
   ignore the new fields when it returned. A batch that cuts is therefore a command of its own kind, at which an old member stops.
+
+## The exact rules in release 0.7
+
+### What a user sees
+
+| Command | For a job in pieces |
+|---|---|
+| `tess status`, `tess jobs` | It is running while any piece is. `attempts` is the most that any of its steps has had. |
+| `tess show` | A row for each attempt of each piece, and one for the merge. |
+| `tess why` | How many steps are done, run and wait; where the running pieces are; what the first waiting one lacks. |
+| `tess logs` | What each running piece has printed. `--follow` prints the first piece as it runs, and the rest once they are merged. |
+| `tess hold` | Stops the running pieces. Finished ones are kept for after the `release`. |
+| `tess retry` | Runs all the steps of a failed job again. |
+
+A piece starts with the tries that its job had left, and uses its own from then on. So a step that always fails still fails its job after three
+tries, and ten pieces that all run out of memory at once cost one. `--time` limits a piece's run time plus that of the job's finished pieces.
+Only the first piece pays for the start of a program that stays up. With a merge, `max_output` limits each step and the result, as in a whole job.
+
+### In the log
+
+| Event | The log |
+|---|---|
+| Some waiting steps are bound | Splits the piece that holds them, in the same command. Cuts that the scheduler only plans are never logged. |
+| A running attempt gives up steps | Splits its piece, once its pilot has said that it will not start them. The leader asks first, and the answer is in each of the pilot's later requests. In a race only the oldest attempt can, which stops the others. |
+| A piece ends | Records the hash of its **part**: its steps' outputs and logs. Only a live attempt of the piece can do that, and only for exactly the steps that the log has for it. Any that races it is stopped. |
+| Every piece has a part | The **merge** waits, as one more piece with no steps. Only it can commit the job. |
+| The merge cannot find some parts | Those pieces wait again, at no cost in tries. Their new parts go to the stores. |
+
+An attempt is named by task, job, first step and number, and each piece counts its own numbers. A piece that has lost an attempt without its last
+word is not cut until it runs again, since its save may cover more steps than the log knows. A job has at most 256 pieces.
+
+### Where parts are kept
+
+A job's **home** is the region where its first piece was bound. A finished piece sends its part to the caches there,
+so the merge reads them without crossing a link, unless those caches could not take one. Parts are not synced, and losing one costs only its steps.

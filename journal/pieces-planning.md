@@ -41,3 +41,18 @@ pieces of such jobs in one region. A then takes 1.30 (1.36) on `night` and 1.40 
 - **Cut at the binding, not by trims.** Halving a job by trims needs six round trips to reach 40 slots. The first binding instead takes the waiting work over the free slots, which needs no run time.
 - **A floor under pieces from the typical length was wrong at the night's end**, where only long jobs are left: runs with 8 s to go among jobs of 18 s were not trimmed. It is now four times the measured cost of a start.
 - Pieces of a streaming job each counted as a reader of the whole file, so files were staged whole. They now count by their part.
+
+## The exact rules in release 0.7
+
+| A job is cut when | How |
+|---|---|
+| It would end after the other work of the regions that can run it | Into equal pieces that end in time |
+| Slots would stand idle | Over all of them at once, also if its task has never run |
+| Its files are all held, but by several regions | Each region runs the steps whose files it has |
+| A region with idle slots holds some of its files | It runs those steps |
+| It is of a short task | Into pieces of about a third of a typical job |
+| It is running and would end well after the rest, as on a slow machine, while slots are idle | It gives up steps that it has not started. A job whose last attempt was lost or stopped can be cut only in this way, once it has resumed. |
+
+A piece lasts at least four times what starting one is measured to cost, unless its task has at most 20 jobs, and is at least a 64th of its job.
+If steps' outputs are so large that they would take over half of the links, a job's pieces prefer one region.
+A merge waits for the region that has the parts for a quarter of a typical job's time.

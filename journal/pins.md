@@ -67,3 +67,44 @@ which is five leases in a replay and a sixth of one by default.
 
 On `382ee41` six such nights had no bound block come again, and at most 1.27 times distinct bytes, which is near the limit. Nor had a `faults` night on two starved cores, in 446 evictions, all with leave.
 That night had 16 of 876 jobs unfinished at its time limit, and one interruption that cost more than a save.
+
+## The exact rules in release 0.7
+
+### Eviction
+
+Segments are evicted by the planner's rank, and least recently used first within a rank. Staging never evicts a file that is pinned or open, and waits instead.
+A reader also takes the unpinned segments that have been read past, so a file larger than the cache passes through in the place of its own blocks.
+Such a file first fills the memory, and then gives up what lies behind its reader. So a later reader fetches again little more than what fits nowhere.
+
+A pin takes a message to arrive, so **a cache asks the leader before it evicts**. The leader refuses if an attempt that is live in the region reads the file, including one
+that an earlier leader bound, or whose pilot has gone silent. The files of steps that an earlier attempt finished count too, until the pilot is past them, since their save may be lost. Otherwise it stops counting the segment as warm, confirms with a majority that it still leads, and the cache drops the segment.
+One that is read, ordered or pinned before the answer comes is kept. Binding a job waits for none of this. After an election the old leader's pins stay for a lease.
+
+| A cache keeps free | How much |
+|---|---|
+| For writes, so that few wait for the leader | A 128th of its size, up to 4 GiB, or what its link could bring in the next few round trips if that is more, up to an eighth (for a reader, up to the rest of its request). It comes only from files that no job waits for. |
+| For saves and parts | Enough for 1.5 times the most that they have lately taken, within their three eighths. A peak is remembered for 10 minutes. |
+
+### When nothing may be evicted
+
+Staging waits. A reader waits too: for five leases if bound jobs' files fill the cache, and for 10 s if the leader does not answer. Its blocks then **pass through memory**, and are not stored.
+Later readers do not wait again, until the leader has answered or the cache has gone five leases without passing any.
+
+That memory is half each disk's size, up to 256 MiB for each, and is freed after a minute without use. Readers share what is in it. A block that has left it, or is staged, is fetched again.
+It then takes the place of blocks that no bound job reads, even if the leader is still silent. To know those, the cache keeps its pins in `pins.v1`,
+and asks each relay of its region for the files of the jobs bound since. A relay remembers its last million inputs, and keeps them in `handed.v1` while it has no leader.
+A block can pass more than once beside pins, or if a relay cannot tell: it is out of reach, or has lost its record since the cache lost the leader.
+A restart loses the record if the relay still had a leader, or was down for ten minutes.
+The cache logs a warning, and `tess_cache_passed_bytes_total` counts the bytes.
+
+### When a bound job's block can still go
+
+| Case | When |
+|---|---|
+| The job is too large to pin | Its inputs take over 95% of a cache. A new leader judges that by the caches that it has heard from, and again once it has heard from all. |
+| A checkpoint needs the room | Saves and parts have outgrown what was kept free, and all else is bound jobs' files. These then take over five eighths of the cache. |
+| | The same growth, when the leader has not allowed enough within 2 s. Unpinned segments go first, but a job's pin may not have arrived. |
+| `--size` was lowered | At the start, least recently used first. |
+| The policy is `blind` or `warm-first` | They pin nothing. |
+
+Lost work costs more than a refetch, which is why checkpoints come first. `tess_cache_evicted_unasked_bytes_total` counts what they take without leave, and the cache logs a warning if it was pinned.

@@ -79,3 +79,12 @@ A stampede gains nothing, since its new region has no caches by day. On `small-c
 - Files that are read only by tasks which never end, or whose tasks are removed within a quarter of an hour, are not counted.
 - A task's outputs are left in their regions unless a user asks for them.
 - No night of several days has been replayed on real processes. A test shows the copies on a running grid.
+
+## The exact rules in release 0.7
+
+A link that no job needs copies what is likely to be read: datasets that users have asked for, new datasets, and files that many tasks have read lately.
+All three fade by half in twice `settings.half_life`, which makes two days. A new grid copies only what it is asked for, until half of that half-life has passed since its first task with inputs ended.
+New datasets count for less where few of the recent ones have been read, and outputs stay in their regions unless they are asked for.
+
+First copies come before second ones, which go where they add most cores. Such copies fill at most 85% of a region's caches, and must be worth twice what they push out.
+An origin sends only what no region holds. The orders are withdrawn as soon as a job needs the link or the source. This entry has what this gains.

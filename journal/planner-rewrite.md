@@ -89,3 +89,50 @@ The slowest that were read have half their slots behind one link that cannot fee
 - **The tail of jobs that cannot be cut**, whose lengths are unknown by 20%.
 
 [The trials](planner-trials.md) go on from here.
+
+## The exact rules in release 0.7
+
+### The plan
+
+The planner keeps a division of all waiting work among the regions, such that their slots finish together and their links keep up. Each region has a few prices:
+
+- Its **demand** for work is higher the sooner it would finish.
+- Its link's **toll** is higher the longer it would need for the bytes that the plan sends over it.
+- Its steady cores, which are never reclaimed, have a **premium** if the jobs that can have no others would queue for them until near the end, or beyond. Only those jobs pay it.
+  So have its GPUs, and its machines with tags that under half of the grid's cores have. Inputs go first to such machines as they run dry.
+- Its way out and its caches charge **dues** on what a job writes and reads, which rise steeply as they would finish after the slots.
+
+A job goes mostly to the regions where the demand, less any premiums, the dues and the toll on the bytes that it lacks there, is highest. A file's bytes are shared among all the jobs that read it,
+so popular data is cheap to move. The plan is not carried out as such. It says what a copy gains, and which jobs a region should run first.
+
+### Which bytes a link carries
+
+| Case | What happens |
+|---|---|
+| A job is long, against the time that the queue will take | Its bytes count up to three times, and tens of times where they are to go in any case. So the last bytes to cross are those of short jobs. |
+| No region can run a job | Its bytes count twice, mostly in the region that lacks least, and hardly anywhere else while links are the limit. A slow link does not begin a job that it would complete late, if a much faster one is at work. Once it could no longer end with the rest, they are worth something to every link, whatever the plan says. |
+| Each of a job's files is held somewhere, and the job can be cut | Nothing need be copied: its steps run where their files are. |
+| A region is running dry | Any work is worth more to it. |
+| A region would run under a hundredth of some jobs even if it had their inputs | It gets no second copy of those. |
+| A small task, or a job that has waited 16 typical jobs' time (at most 720 leases) for data | It is **due**: one region completes its inputs, until another lacks less of them and would need half the time. Due jobs get up to half of each link's bytes, users with the fewest such bytes first. |
+| A task streams, fetches under 60% of its files, and has no known columns | Nothing is staged for it. Jobs that cannot wait go where they would be fed fastest. The others are let in while their measured misses fit in 35% of the link, or 80% if it has nothing to stage, and in half of the origin's `egress`. |
+| A job's inputs would take over 95% of one of the region's caches, counting for a streaming job what is there and what it will read | The same: it fetches as it runs, through a quarter of the caches that is set aside for it. |
+| A task streams inputs that exceed a cache, and none of its jobs has run | One job is given room for all of them. After a fifth of its time, or five leases, it keeps only what it is seen to need, and others start. |
+| A factory could start pilots | Their slots count as half each, so data is staged before they start. |
+
+A link has 0.4 s on order, or more if its round trips or its jobs are long. Its rate is measured, under the region's `link` cap if there is one.
+
+### Limits
+
+- The planner cannot see past the window, or tasks that have not been submitted. It may evict what they will read, and it does not idle a link to wait for them.
+  Tasks that keep returning to data far larger than the caches can pass 1.3.
+- It cannot know which regions will lose their slots, or which data will be popular. When the links need most of the night, they and not the slots set its length.
+- Links take turns at an origin only if `grid.yaml` caps its `egress`. Without a cap they share it evenly, and an empty region fills more slowly.
+- Checkpoints that follow their jobs to another region are not budgeted. Copies of checkpoints take up to 3% of a region's way out.
+- Jobs that fetch as they run use the origin, unless the file is on order from a region.
+- A region lends a selection only if it holds the whole file or was sent that selection, even where others cover the same columns.
+- After an election, use is recalled from daily totals as if it had been even through each day, so a half-life of hours recalls it only roughly. Tasks' mean run times are recalled; their spread, the forecast and the sites' reclaims are learned again.
+- A job that cannot save and loses its machine late can end the night.
+- The plan has no time in it. Long jobs' inputs go first, but it does not know that more work will come, so it is at its worst where links are the limit.
+- The plan prices steady cores, and up to 14 sets of tags or GPUs, but not memory. It counts jobs that need much against all the cores of a region that fits them.
+- Running jobs' inputs may take only five eighths of a cache, even if they are all there already. Slots can stand idle beside a cache that one task's data nearly fills.

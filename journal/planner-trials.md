@@ -1,7 +1,7 @@
 # Three factorial trials of the planner
 
 Figures are finish time over the bound in virtual time. Tuning used seeds below 150 and from 100,000. Seeds from 9,001 and hunt nights from 10,001 were kept for reporting;
-seeds 9,001 to 9,025 were run once before the last change, and their slow `stampede` and `ordeal` led to it. [The manual](../docs/reference/performance.md#in-virtual-time) has the results.
+seeds 9,001 to 9,025 were run once before the last change, and their slow `stampede` and `ordeal` led to it. [The manual](figures-0.7.md#in-virtual-time) has the results.
 
 ## The problem
 

@@ -83,3 +83,53 @@ Every `Match` tried all congested pilots again. Now it does so only for boards t
 The model no longer needs to skip matches. It had hidden that cost, so **a simulated night is no faster**. The rest of the profile is flat: the sweep is half of planning, and judging ways out adds 5 s.
 
 Known issues 801 and 1225 stay open. No price tells a long job from a short one before it has run, or a batch queue that never moves from a slow one.
+
+## The exact rules in release 0.7
+
+### Rates
+
+| Rate | Comes from | Without it |
+|---|---|---|
+| A region's way out | `link`, which holds each way | It is measured while uploads pile up. Deliveries count as free. |
+| Several regions' links together | `shared_links`. Caches keep their fetches and loans to it. The plan divides it among the regions that are using it, by their cores. A region is behind at most one. | Each region has its own `link`. |
+| What a site's pilots can read | `site_links`. It steers jobs, and slows no read. | No limit |
+| What a region's caches can serve | Each cache measures its own. | No limit |
+
+### Outputs
+
+A task's first jobs show how large its outputs are. Until then it is taken to write as much of what it reads as recent tasks have. An output counts toward a region's way out unless the region
+has stores at two sites and the task has no `--deliver`. A job in pieces counts whole toward its home, and a piece that runs elsewhere counts for its part.
+
+| Case | What happens |
+|---|---|
+| A pilot's uploads, with those of its running jobs, would take over two jobs' time | It starts only jobs that write little, since an output is lost with its machine. While no pilot's uploads get through, as when the stores are down, jobs go on starting. |
+| A region's would, at its cap | The same, for all its pilots. So uploads keep to the cap over a few jobs' time, even where the link is faster. |
+| A job's output would leave a region after half of the time that the queue will take, or wait on a pilot for a typical job's time | The job keeps out of that region, if another could fetch its inputs and send its output in two thirds of the time. |
+| A region has under half the usual link for its cores | It starts few jobs of a task whose outputs are unknown, also under a new leader that has seen none. |
+| The plan needs a way out for over 0.3 of the time, and it is running dry | Jobs that write much go first there. |
+
+Small tasks, merges and interrupted jobs are exempt from the first two rows. `tess why` says when a job waits for this:
+
+```
+8 pilots fit it, and 4 have room, but 4 of those do not take it yet: its output would have to wait behind others for a slow link out
+```
+
+### Reading
+
+Once running jobs would fill a region's caches or a site's link, a free slot there takes a job that reads less than its share, if one is ready. Otherwise it takes the next in line.
+Small tasks, interrupted jobs and those that would end the night keep their turn.
+
+If they would overfill it by a tenth, and pilots report that a tenth of its slots wait for inputs, it is **jammed**. Another heavy reader would only slow the others, so slots there take only jobs that read
+about half of their share or less, and otherwise stand idle. Factories start no pilots for the rest, and `tess why` says so. Small tasks, merges and interrupted jobs still start.
+
+### Work follows outputs
+
+An output on a region's stores counts as held there. A job of a chain, a merge, or a job over a dataset made from outputs is therefore ready in that region at once, and reads with no link.
+Its inputs are copied to another region, as any others are, only if it would wait for a slot for longer than the copy takes.
+
+### Limits
+
+- Uploads and deliveries are not paced. A wave of jobs that end together sends at the link's full speed, and a task's first wave starts before its sizes are known.
+- A new leader learns outputs' sizes afresh, and takes the ways out to be empty of deliveries. Every destination is taken to be outside the job's region.
+- Bytes between two regions behind one shared link count toward it, though they may not cross it.
+- A region's caches count as one, so a single slow cache is not avoided. Jobs that read the same files are not brought to one machine.

@@ -45,3 +45,11 @@ In the package's test, 300 such outputs for a room of 250 left a fourth user 26 
 
 That test then failed about one run in four. I first blamed uploads that measured the same room together, which was a fault but not this one. An output that one store had taken and the other refused was a single copy, and repair
 sent it past the ration. Such an object has no receipt, so its repair is now rationed too, until the next survey.
+
+## The exact rules in release 0.7
+
+A user may store up to 19 times the room that the stores still have for new outputs. So one user alone stops at 95%, the largest are held first as the room shrinks, and whoever stores little goes on.
+A user near that limit starts only as many jobs as would fit, judged by their recent outputs. Past it their jobs stay `queued`, `tess why` gives the cause, and uploads of over 1 MiB are refused.
+The jobs go on by themselves once there is room, or fail after `max_wait`.
+
+Jobs that are running are never stopped. If they write far more than was foreseen, a store itself refuses more outputs of a user from whom it has taken 38 times its free room since it started. Those outputs wait on their pilots, and other users' go on.

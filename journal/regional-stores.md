@@ -42,3 +42,27 @@ All replays ran at about 50 slots on a saturated machine, so their times mean li
 | Second | 1.11 times the bound, before deliveries were replayed. **P4 was broken:** that region fetched 5% of its bytes twice, with its link full both ways. I suspected the greetings, and did not prove it. |
 | Third and fourth | All jobs committed, but deliveries from that region never ended. A store that fetched an output for delivery began again at each silence. |
 | Fifth, with such fetches resuming | No promise broken, with 2.1% fetched twice. 1.84 times the bound, and 1.56 to the last delivery. One job was alone for the last two minutes. |
+
+## The exact rules in release 0.7
+
+### Stores
+
+An upload goes to the nearest store, so it crosses the region's link at most once. That store passes it on as it arrives to the nearest one at another site,
+and returns both receipts. A store that would be 90% full leaves new objects to the others while two of them are not. Give each store's token its `--site`. Run three central stores or more: with two in all, nothing
+commits while one is down.
+
+With `settings.copies: 3` in grid.yaml, the store makes a third copy before it answers an upload, and repair and `tess grid --check` count to three.
+An output then survives a lost disk together with damage that the scrub has yet to find, for half as much disk again. A commit still needs only two stores. The setting can be changed at any time.
+
+### Stores in regions
+
+| A job's region has stores that are up and have room | Its output goes to | It crosses the region's link |
+|---|---|---|
+| At two sites | Two of those | Never, until it is fetched or delivered |
+| At one site | One of those, and a central one | Once |
+| None | Two central ones | Once |
+
+Other regions' stores are the last resort. The commit records the regions that have the output, and readers look there first, the nearest first. A cache reads from its own region's stores
+outside the link's cap. Users' uploads, spare copies of saves and the matchmakers' log stay on central stores. A commit still needs the leader, so what a region finishes while it is cut off commits when it is back, and what only it has cannot be read until then.
+
+An output survives the loss of any one site, but **not that of a whole region** that has both its copies. A regional store holds the same keys as a central one, so put it only at a site that you trust entirely.

@@ -41,3 +41,33 @@ That it went back is in the leader's memory alone, so a new leader takes every a
 
 `node.lacksKey` looks for one sentence in a leader's answer, which is all that a 0.6 leader gives. The queue knows a person's hold, a cancelled job and the hold on old scripts by the start of a reason
 that it wrote itself; those are part of what logged commands mean. The Slurm back end reads Slurm's own words.
+
+## The exact rules in release 0.7
+
+There is one live attempt, or up to four in a race. A racer's binding names a live attempt, and is refused unless that has exactly its steps. Each has its own number, which is in the name of all that it stores. A handout is logged only after it has started.
+The command that accepts the first to finish stops the others and tombstones their objects. One that ends in any other way while another is live costs the job nothing.
+
+| The last live attempt ends because | Then |
+|---|---|
+| The program failed | It costs one of 3 tries. The next goes to another machine if any region has one that fits; the job waits 4 hours (240 leases) for it at most, ten leases if none of its region's caches is heard, and two after it has left or lost touch. While the others are busy it goes back twice to where it failed, after a quarter and then half a lease, and failing there again costs no try. `tess why` says when it waits for another machine. |
+| It ran out of memory, time or disk | It costs a try, and the next gets twice as much of that. |
+| Of a reclaim, a lost pilot or a fault of the grid's | No try, unless it has met five unexplained faults or held-up reads since its last save. The job fails after 50 pilots, or 500 attempts, in a row with no save. |
+| No origin can supply an input | The job fails. |
+| Of `hold` or `cancel` | No try. |
+
+A job also fails after waiting or being held for `max_wait`. Timers count only the time for which the queue has had a leader, so
+neither an outage nor one clock that jumps fails a job. Most clocks jumping can. A job keeps 64 attempts on record, and all that stored something. Those that cannot hold its newest save go first.
+
+| A task is held when | What runs |
+|---|---|
+| Its owner says so | Stops |
+| Five jobs more than `--skip-failed` allows have failed for good with one outcome and exit code, none has committed or failed otherwise, and more wait. Never for a task of ten jobs or fewer, with `--no-hold`, or after a `release`. | Goes on |
+| A job is about to start and its owner stores `output_quota` or more, counting outputs, logs, uploads, and a job's list of files past its first 4 KiB | Goes on, so the quota can be passed by that much |
+
+A person's hold takes the place of the grid's. A job that is held while it waits for others stays `queued` until they are done, and is `held` from then.
+One job may be released from a held task, to try it. It is held again if it fails or is interrupted.
+
+A **retry** is a new task with the failed jobs under their old numbers and three new tries. Reading the original gives each job
+as it is in the newest retry that has it. New needs and files carry over to later retries. A retry that has any also takes the
+unended jobs of a task that is held or waits for another, and held jobs. The command that logs it cancels them where they were, and the leader
+starts no task while a retry of it is being logged, so each job can commit in one place only.

@@ -243,3 +243,119 @@ Two assumptions remain: that the program answers its signal, and that the kernel
 What went wrong: the keeper first outlived the pilot from its start. One that was still building its cell then made folders under the next pilot, which exited, in three of ten nights. It now changes over once the cell is built.
 It also learned of the death only from its socket, which a child of the pilot's, stopped between `fork` and `exec`, held open: seed 734 left two jobs alive. It now gets a signal too.
 The first test of the per-thread stop passed on the old code, because a `SIGCHLD` woke the other thread. And three half-size nights at once used up the machine's process ids; those runs were discarded.
+
+## The exact rules in release 0.7
+
+### Saving
+
+A save goes to the two caches of the region that the job hashes to, and counts as stored when both have it. Above 256 KiB, only the files
+that a cache lacks are sent.
+
+| | |
+|---|---|
+| A cache fails, or takes twice as long as the other and 3 s more | The next of the job's four takes its place. It is not waited for again until it has answered. |
+| Only one cache can take the save | One copy has to do. |
+| No cache takes it: they are away or full, or it is over an eighth of their `--size` | It goes to two central stores, across the region's link. |
+| No store takes it either | The program stops at the interval's end. After 5 minutes it goes on unsaved, and each new save is tried. |
+| It is also over a twentieth of a store | It borrows free room there. Such saves take at most half of what outputs could take before the store's last tenth, and a job's first one half of what is left of that. |
+| It fits on no store that way either | The program goes on unsaved at once. |
+
+While a job goes on unsaved, `tess status` counts it, and `tess why TASK.JOB` gives the servers' reasons. Its next attempt is placed as a job that cannot save.
+If that would keep it off reclaimable machines, and a steady one has time for it, it leaves as soon as a save proves too large, once and at no cost in tries. Otherwise the scheduler does not move it.
+
+### Resuming
+
+A resumed job asks every cache of each region where it ran, and then every central store. It takes the newest save that verifies: the other copy, a store's,
+an older save, or none. It then stores that save again where it now is, under the same number.
+
+| Of the job's four caches, if they may have a newer save | It waits for up to |
+|---|---|
+| One is unheard, and another that should have a copy has answered | 9 s |
+| Two are unheard, or a region's only one, or the others lack a save that the job's pilot has reported, or have only a bad copy of it | As long as the work at stake took, less the time of its attempts since the last save, and at least 5 minutes |
+
+Any other cache or store that is unheard is waited for 5 minutes if a reported save is missing, and 9 s if the last attempt has no save at all. A refusal counts as silence, and so does a save that is listed and does not arrive.
+A cache that returns at a new address, or joins the region meanwhile, is asked too.
+
+A machine that cannot unpack the save gives the job back, at no cost in tries. So does one that for 5 minutes cannot reach a server which may have a missing save and which the leader hears.
+The job then tries other machines. After three such attempts with no save between, the next waits as the table says and takes what it finds.
+
+### When servers change
+
+| | |
+|---|---|
+| A cache or store is drained | It hands its jobs' last saves and its parts to two stores that stay. A cache gives what they refuse to its region's other caches. Those of jobs that have ended are dropped. `tess grid --check` fails until it has, and names a job that holds it up. |
+| One restarts, returns, is added, is removed or has been silent for two leases | Within a second or two, each of the region's other caches, or each other store, sees to it that a second server has all of its own saves and parts. `tess grid --check` fails from the moment that it stops until they have, or until the saves that it may have held are replaced or gone. It names a job for which there is no room. |
+
+What a server finds on its disk at a start counts as a copy only once it has been read through, since a power cut may have torn it.
+So they can be replaced one at a time. Drain a region's only cache before its disk goes.
+
+### The copy outside the region
+
+A region can lose all its caches' disks at once, or never come back. So caches send copies of saves to a store, within **3% of the region's
+way out**. The link's rate is the region's `link` in `grid.yaml`, or else is taken to be 100 Mb/s.
+
+Every 15 s, each cache divides its part of that allowance equally among the jobs that have saved since their last copy. A job's newest save goes
+once the job has earned its size. For 20,000 jobs behind 10 Gb/s, that works out as:
+
+| State | Is copied |
+|---|---|
+| Up to 500 kB | At every save, within 5 minutes |
+| 5 MB | Every 45 minutes |
+| 100 MB | After 15 hours, so an ordinary job sends nothing |
+
+There is one such copy, and no job waits for it.
+
+### Room
+
+| | Cache | Store: spare copies | Store: what no cache keeps |
+|---|---|---|---|
+| Checkpoints may take | A quarter of `--size`, from which blocks are evicted | A hundredth of its space | A tenth of its space, and parts a twentieth |
+| When that is full | Saves that a later attempt has outdone go, and those of jobs that have ended. Those older than an hour are handed to the stores, and then go. Meanwhile new jobs save to the stores. | The oldest go. | Those of jobs that have ended go. If that is not enough, new ones are refused. |
+
+A store's share is beside its `--size`, and it takes no more once it is 90% full. A server that starts keeps all that it finds, however full it is. A save goes when its job commits, or after twice `max_wait` and a day.
+A server that is full or draining asks the leader, at most once a lease, which of its jobs have failed or been cancelled or removed. Saves of tasks that a restored backup does not know stay until they expire.
+
+Each keeps the newest save of a job's last three attempts, for at most 250,000 jobs. `tess_checkpoint_bytes` is what each holds.
+
+### A program is never more than one interval ahead
+
+A save is asked for a sixteenth of the interval early (19 s at the default). If it is not stored by the interval's end, every thread of
+the program gets `SIGSTOP`, and `SIGCONT` once it is. The sandbox does the stopping, at a higher priority than the program, so this holds however late the
+pilot is. On a machine that has lately woken sleepers late, both come earlier by a margin of twice the worst delay, up to a quarter of the interval.
+
+Time stopped does not count against `--time`. After a stop of a second or more the program's own timers may have fired, so it starts again from the save
+that it waited for, at no cost in tries, or after a notice is given up. A state that takes longer than that sixteenth to send makes the program wait for the rest at every save; a longer `--save-every` avoids it.
+If a `--save-signal` program has answered its first signal late and then had to start again, the time up to that answer counts as its start from then on, and not towards the interval.
+If it has twice had to start again at its first save, it is started once more and signalled at once, only to time that answer. Nothing of that run is kept.
+
+A notice does not lift the limit. The program has until the interval's end to save and exit, or a sixteenth of the interval and the margin from the notice if that is later.
+It is then killed, however long the notice is, and resumes from its last save. A job that the scheduler moves has a minute in which to save.
+
+| A program can still get further ahead | By |
+|---|---|
+| It works on for longer than that sixteenth between a periodic signal and its save. | The excess, since it cannot answer while stopped. At two intervals past its last save `tess why` says so, and the scheduler does not move it. |
+| A notice comes in the interval's last sixteenth, and it does not save in time. | Up to a sixteenth. |
+| It is moved, and does not save within that minute. | Up to a minute. |
+| It works in one thread while another waits on a stalled `--stream` read. | That work. |
+| The kernel wakes the sandbox later than the margin allows for. | What the program does meanwhile, at a lower priority.  |
+| Seven saves in a row are lost to held-up `--stream` reads. | All it does until one is kept. `tess why` says so. |
+| No cache or store has taken its saves for 5 minutes, or they are too large for any. | All it does until one takes a save again. `tess why` says so. |
+
+### Steps wait for their saves
+
+A step starts while the one before is being saved. If that save is not stored within 7.5 s, the program is stopped in the same way, and no further step starts, until it is.
+A step or merge that was stopped for a second or more starts again, at no cost in tries, since its own timers have run on.
+So a reclaim costs at most one step and 7.5 s. When no cache or store takes saves, the job goes on unsaved after 5 minutes.
+
+### When a program does not save
+
+Until a program takes the signal, for up to 30 s, it counts as starting: it is sent none except on notice, and its interval has not begun.
+
+| The program | Result |
+|---|---|
+| ends after `SIGTERM` other than with 85 and a changed `PATH`, even with 0 | Nothing since its last save is kept. It runs again, since the signal may have crossed its start or its end. |
+| does so with 0, or again after 30 s of such runs | The same, with twice the interval until it has saved. |
+| does so 3 times in a row with an interval of 30 s or more, or runs on for an interval and 30 s first | The attempt fails, unless the signal was a notice. |
+| is killed by its `--save-signal` | As if it had ended without saving. |
+| exits 85 unasked, with `PATH` missing or unchanged | The attempt fails. |
+| rewrites `PATH` in place on its `--save-signal` | No save is taken: it might be torn. |

@@ -42,7 +42,7 @@ the segment, 6% checking the token and 5% in the CRC. An open-file cache could s
 ## What it costs
 
 A protocol of our own, in which replies travel beside TLS on its socket, under a key that the TLS session exports. It is about 700 lines, on the
-standard library's AES-GCM. An onlooker can see that two readers got the same block, and a file's key does not expire. `docs/design/caching.md` lists these limits.
+standard library's AES-GCM. An onlooker can see that two readers got the same block, and a file's key does not expire. The last section lists these limits.
 
 ## Also tried
 
@@ -74,3 +74,14 @@ replies. Batches of four were chosen before the first group's figures were in, a
 What limits it now was not profiled; we suspect the one socket. Several connections for one read were not built. A job reads 2.4 MB/s on average, and sixteen readers already get about what the disk gives.
 
 The use of several cores for one reply was [later removed](byte-path.md).
+
+## The exact rules in release 0.7
+
+Blocks are encrypted once, as they are stored, with AES-128-GCM under a key for each file and cache. A reader sends its requests and
+tokens inside TLS. The replies come beside TLS on the same connection: the file's key, sealed under a key exported from the TLS
+session, and then the blocks as they lie on disk. Origins, stores and lenders answer caches over ordinary HTTPS.
+
+- An onlooker sees sizes, and can tell when two readers get the same block from one cache.
+- Someone who has once been allowed to read a file could decrypt that file's blocks if they later tap the same cache's traffic.
+- The keys derive from `secret.v1` on each disk, so this does not protect a stolen disk.
+- A proxy on the way must pass bytes, as `CONNECT` does. One that inspects TLS breaks the connection.

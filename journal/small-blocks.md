@@ -59,3 +59,19 @@ Real processes of both releases, in all eight mixes of an origin and two caches,
 Nor did upgrading caches that held scattered blocks.
 
 The replay's check of P4 counted in 64 KiB, and would have let a block come four times. It now counts in 16 KiB.
+
+## The exact rules in release 0.7
+
+A file's id is its BLAKE3 hash, the one `b3sum` prints. BLAKE3 is a Merkle tree, and each 16 KiB block is one of its subtrees,
+so a block comes with a proof of 32 bytes for each doubling of the file. A run of blocks carries one whole proof and then two hashes a block, on average.
+The origin keeps the tree down to 64 KiB, so it reads its archive in pieces of that size, and sends only the blocks asked for. Files may have up to 64 TiB.
+
+| A block is checked | By | If it fails |
+|---|---|---|
+| as it enters a cache | its proof | The next origin is asked. |
+| each time it leaves | a CRC-32C that also covers its file and number | It is dropped and fetched again. The reader only waits. |
+| by the reader | AES-GCM, then its proof | The reader asks again, and fails after five rounds of the caches. |
+
+The catalogue learns a file's hash when an origin first reads it. A job bound before then takes that origin's word for the
+hash. A cached copy that later disagrees with the catalogue is dropped. A restore of a backup alone drops the hashes that were learnt after the backup. So for a file that was
+unread in it, a cache uses no copy until an origin has hashed the file again and the restored log has that hash.

@@ -49,3 +49,18 @@ Also scaling a file's value by its source's pace gained nothing (`stampede` 1.32
 
 One `stampede` (seed 1, e584f05, 16 cores, saturated 14% of the time) broke no promise, borrowed about 45% of its inbound bytes, and refetched nothing.
 It took 1.33 times the bound. All links dipped to 70 or 80% together when the machine was busy: the replay's shaper lost the link time of senders that woke late, and has since been changed.
+
+## The exact rules in release 0.7
+
+A file comes from its origin, or from the caches of a region that holds all that is ordered. Each order names the
+source that should be fastest, going by its cap and by what it has lately sent to this link. An origin with an `egress` cap comes last, since only it has the first copies. Of equals, one with no cap comes first.
+Origins that have the same file count as one source, with the sum of their caps.
+
+| Case | What happens |
+|---|---|
+| More links want a source than it can fill | They take turns at full rate. A link takes another's place if its file is worth three times as much. |
+| A source is slow for one link, as over a poor path between two regions | It gets only the orders that it can fill, and other sources take the rest of the link. |
+| A region's outputs use its way out | It sends what they leave, and nothing once they take 60% or half a typical job's time of them waits. |
+| A region has evicted a file that it had from the origin, or needs it only for interrupted jobs | It waits for another region's copy, if there is one to be had. Interrupted jobs do not wait for a lender that could fill under a third of the link. |
+| An archive has yet to begin sending, as from tape | The link goes on with other files, other users' first. A user may await 1,000 files that way. |
+| An order makes no progress | It goes to a region that has the file. Otherwise the link goes on with other files, and after eight such orders with other sources. The order is withdrawn after ten leases. |

@@ -32,7 +32,7 @@ GPUs need one more `Kind`, its case in `Job.Kind`, and its count in `Region.supp
 | That, and fewer duplicate copies | The price | +0.007 ± 0.010 | +0.002 ± 0.010 |
 | What was kept, in bold | Before | 1.208 (1.45) | 1.290 (1.57) |
 
-[The manual](../docs/reference/performance.md#in-virtual-time) has what was kept on 32 fresh seeds of eight scenarios. It gains 0.012 to 0.030 on each. Small tasks' waits, medium and large tasks' turnaround and the bytes on the links
+[The manual](figures-0.7.md#in-virtual-time) has what was kept on 32 fresh seeds of eight scenarios. It gains 0.012 to 0.030 on each. Small tasks' waits, medium and large tasks' turnaround and the bytes on the links
 all stay within about two standard errors of what they were. It gains nothing where the nights are lost for other reasons:
 
 | | Seeds | Before | After | Change |
@@ -77,3 +77,17 @@ On real processes, with no saves or outputs, two runs with all three changes too
 - That the price would end bugs 801 and 1225. Those are about which jobs are confined and for how long, and the price only serves the ones that are. Both still show.
 - That the price had made `heavy-night` less fair. Its worst user's turnaround rose on 20 of the first 24 seeds, by 12% ± 6%. On the next 32 it rose on 15, by 0% ± 5%. That figure is set by a task or two of moments that wait minutes.
 - That the table of single nights showed more refetching under `faults` (1.07 to 1.23). Over 48 seeds the change is -0.01 ± 0.01.
+
+## The exact rules in release 0.7
+
+What counts is the longest that a job would go unsaved: its whole run, its longest step, or its `--save-every`. Its length is the forecast, and at least its
+`--estimate` or `--time`, or else the longest that one of its task has run so far, until most of the task's started jobs have finished. A job whose last attempt went on with no saves kept counts as one that cannot save.
+One that was interrupted takes at least as long as it ran. If it has lost an hour in all, it is in the first row.
+
+| It would go unsaved for | It gets |
+|---|---|
+| An hour, or 60 leases if that is less | Only machines that are never reclaimed, counting those that a factory could start, and its inputs go where they will be free. If none fits it, or it has `--site`, the next row holds. A factory's machines stop counting once the job has waited as long as it would run, and at least 60 leases. A job that has failed on all the steady ones takes a reclaimable one. A new leader waits a lease before it finds that none fits. |
+| Over five leases, or nothing says how long | An idle machine that is never reclaimed first, in a region that has its inputs or may be the first to get them. |
+
+A job in the second row that cannot save at all may also wait for such a machine, if it is expected to lose less that way. For that the scheduler measures how long each site's reclaimable machines last,
+and assumes ten hours until it knows. Near the queue's end a reclaim of any job would hold up its whole task, so the risk counts for more.

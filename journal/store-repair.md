@@ -67,7 +67,7 @@ With 300,000 objects on three stores, in one run on a machine loaded five times 
 where the hourly survey asked 1.2M. A new single copy was mended in 0.02 s, and in 0.4 s during a survey. The surveys after all three started took 41 s and 1.25M questions.
 Those two times to mend were not repair's, as the run at full size showed.
 
-**With 14M objects** ([figures](../docs/reference/performance.md#repair-among-14m-objects)) a quiet hour asked nothing, an hour with 12 new single copies asked 24 questions, and the slowest was mended in 1.2 s, during a survey. On the way:
+**With 14M objects** ([figures](figures-0.7.md#repair-among-14m-objects)) a quiet hour asked nothing, an hour with 12 new single copies asked 24 questions, and the slowest was mended in 1.2 s, during a survey. On the way:
 
 - Filling the disks by `Put` would have taken 20 to 30 minutes on 4 cores, with no one cost over a fifth. Writing packs and letting each store index them takes 7, and times a rebuild too.
 - The first runs mended in 0.01 s, with the counter of copies at 0. The benchmark froze the other stores during an upload, and they kept the object when they woke. It now makes their disks fail, and checks that there is one copy.
@@ -89,3 +89,67 @@ The test fills three stores of 10 MB with two copies of 25 outputs of 0.4 MB. Re
 - In 7 runs of 8, single copies were still reported 6 s after they had been mended: the count stood until the next whole survey, a lease later at best.
 
 A store now leaves an object to the others if it would pass 90% and two of them would not. With that and the backlog, 8 runs of 8 passed, with at most 20 outputs on a store. The test is unchanged.
+
+## The exact rules in release 0.7
+
+| Fault | Result |
+|---|---|
+| A store is dead or frozen | Callers move on after a twentieth of the lease (at least 1 s) with no sign of life, and then avoid it until it answers a probe. |
+| It is slow | After 2 s, or 1 s between stores, the sender tries another store with a small sample. If that one would be twice as fast, or eight times if it is further away, it is sent the object too, and the first to finish counts. The loser then counts as a slow server. |
+| Its disk fails, or hangs for a quarter of the lease (at least 5 s) | It takes no uploads and counts as away, and `tess grid --check` gives the cause. It serves what it can still read, and takes part again once its disk works. |
+| It stays away for two leases | The others copy what it held, until they are 90% full. Until then `tess grid --check` only reports it. Stores in other regions may notice a lease and a half later. |
+| It returns after that | The surplus copies are dropped. |
+| It returns with an old or empty disk | The others see that it has restarted, ask it about every object, and send what it lacks. |
+| It is cut off from the matchmakers alone | It goes on taking uploads. Before a commit the leader has the other stores ask it, and one that cannot find the second copy makes another. |
+| A site is lost | Copies go to the next nearest site. If no other answers, two central stores of one site are enough, and make a third copy once there is another. Two regional stores of one site never are. |
+| A bit flips | The scrub or a reader finds it, the store drops that object, and the other holder sends it again. The bad bytes are kept until it is replaced. A damaged index is rebuilt from the objects. |
+| A read fails | The copy is set aside and replaced as a bad one is. Until then it is read again, and taken back if it is whole. If it is the last copy, readers wait. |
+| A store loses a copy before its job commits | The commit waits until two stores have the output. If none has, the job runs again, and no try is used. |
+| Power is cut | Nothing that earned a receipt is lost. |
+| Something else fills its disk | It takes no uploads. If its index cannot be written it logs why, waits for room and starts again by itself. |
+| Stores are nearly full | The largest users are held. |
+| Stores are full | Binding pauses, and pilots hold their outputs until there is room. No try is used. |
+
+**Distance.** One TCP connection carries under 20 MB/s across 150 ms with default kernel settings. So an upload, a copy or a fetch of 2 MiB or more
+is spread over up to 24 connections, and a process keeps at most 64 such for all its transfers.
+
+**Repair.** Stores ask each other about all their objects only when one starts, stays away, joins, leaves or drains. At other times they
+ask only about what is known to lack a copy, at once and beside any such survey. Other regions' stores are asked only about objects whose copies are not found nearer. A copy goes to the nearest store that lacks it, and no further while that one may only be restarting. Copies never move back.
+Each new copy is read back before it counts. A copy waits only while 32 others of those are under way. `tess_store_repair_questions_total` counts the questions.
+
+The last 10% of a store is its reserve for new outputs. Repair uses it only for an object that has one copy while no store is away or draining. So three equal stores can absorb
+the loss of one only while they are under 60% full. Past such a point `tess grid --check` prints a warning, and still passes.
+
+**Surplus copies.** A store that finds more copies than are wanted drops its own if an upload would have gone elsewhere, so regional copies stay and central ones go. It first stops answering for the copy. The stores that keep the
+object then read theirs through, and the leader logs the decision. The decision holds for that one deletion, so a store that restarts or returns with an old disk begins again.
+`tess_store_surplus_copies_dropped_total` counts them.
+
+**Uneven stores.** A store that is over 90% full moves copies to others of its region until it is at 85%, or they are. So one new store relieves several full ones.
+It sends a copy where that keeps the object at two sites, and then drops its own as a surplus one.
+
+**What the check knows.** `tess grid --check` asks every store at that moment. It passes only if each has counted the copies of all its
+objects on the others' present runs, and none lacks a copy or a second site. If two stores have restarted since it last passed, or after a restore, the leader also compares
+every committed output with what the stores hold. The check then waits for each store to read its disk: all its copies if its scrub would
+take 20 s or less (1 GiB by default), and otherwise a test file. With `--deep`, which is for admins, every store reads all its copies at full speed.
+
+**Deletion.** Apart from surplus copies, a store deletes only what a logged tombstone covers, and then refuses that name, unless a restore lifts the tombstone. The matchmaker refuses
+commits and submissions that name it. Nothing is deleted because a list lacks it, so neither clean-up nor a restored backup can
+take a committed output. When a task is removed, its one tombstone replaces those of its jobs and attempts, in the log and in the stores.
+
+**Draining.** A draining store is tried last for uploads and does not count as a copy. The stores that stay read and verify their copies of all that it holds,
+so they must be of this release. It can be removed once they have, and no store reports a single copy.
+
+**On disk.** Objects up to 512 KiB are appended to shared packs, and all that arrive during one fsync share the next. A larger
+one is streamed to a pack of its own. Deleting punches a hole, and an empty pack is removed. `--size` limits the objects' bytes.
+The store always leaves 0.5% of the disk free, between 16 MiB and 4 GiB, and room for the matchmakers' log. The scrub reads `--scrub-rate` (50 MiB) a second, and
+eight times that from a find until a clean pass.
+
+Limits:
+
+- An object has at most 100,000 files.
+- There are two copies by default. If all are lost or damaged before repair has run, the read fails. `tess grid --check` then names the
+  task and job until the job is removed or a disk with a copy returns.
+- A broken upload starts again from its first byte. After two breaks it goes on where it stopped, if the store has room for it twice and has not restarted. One that sends nothing for a lease (at least 20 s) is ended, which frees its room.
+- A store has at most 64 reads and 64 writes out to its disk, or twice its cores if that is more. Others wait their turn.
+- Each restart of a store makes every store ask about all of its objects, 1,024 to a request.
+- An output too large for any store's free space waits for room for up to `max_wait`. Its job then runs again. If no two stores could hold it even when empty, `why` and `tess grid --check` say so, and each run costs a try.

@@ -57,3 +57,52 @@ A benchmark on each pilot would show a slow machine at once, but not one that si
 
 At 8,000 slots the night now ends on long jobs on sound machines, at 1.29, while the last on a slow one ends at 1.20. In the smaller nights that were read, such jobs had started late, or had waited for caches for hours. No second attempt helps those.
 Seven races in eight are lost or given up. That is cheap on lent machines, and less so on rented ones.
+
+## The exact rules in release 0.7
+
+### What a user sees
+
+| Command | During and after a race |
+|---|---|
+| `tess jobs` | The job is running, and its reason is `a second attempt races a slow one`. |
+| `tess why` | Where each attempt is, and which races which. |
+| `tess show` | A row for each. The racer's says `raced attempt 1`, and the loser is `stopped`, with the winner's host. A move is a `stopped` attempt that says so. |
+| `tess hold`, `tess cancel` | Stop both. |
+| `tess usage` | The loser's time is lost, but for what the winner took over from its save. Both count toward fair share. |
+
+A loser costs no try, even if its program fails. Your program runs twice at once, as it always may, so it should write only to its outputs.
+
+### Machines' speeds
+
+No pilot says how fast it is. The scheduler compares each finished job with the others of its task. After a typical job's time it also compares running jobs by their finished steps, or by how much they have streamed.
+A machine starts at its site's speed, or at that of the last pilot on its host, and is judged by about its last 32 jobs. A new leader learns all this again.
+
+### What is done
+
+A job is **late** if it needs over 0.65 of the time that the queue will take. A move or a race must be expected to save a sixth of what the job has left, and 5 minutes more. On a slow machine a job is judged as if it were one of its task's longest.
+
+| A late job that | Is |
+|---|---|
+| Waits, and cannot be cut | Given the fastest idle machine of its region. It refuses one under 0.7 of the average speed if the region has a better one, for at most the time that it would lose there. |
+| Has steps that it has not started | Trimmed of them. |
+| Has such steps, but was handed out by a relay | Stopped, if it would outlast the queue and ten minutes. It loses its present step, resumes, and is then trimmed. |
+| Has saved with `--checkpoint`, and is held up by its machine | Asked to save and leave, if that machine is slow or a faster one of its region is idle. It stays once it has been stopped six times. |
+| Would still end sooner on an idle machine of another host | Raced there, from its last save. A job or piece is raced at most three times. |
+
+A job that has waited for its inputs is expected to go on waiting at that rate, for at most as long again. One that has taken three times its peers' median, and more than their spread explains, is expected to need its excess again.
+
+A racer runs in the job's region, in one that holds its inputs, or in one whose link has nothing else to carry. **It takes only a slot that no waiting job can use,** and is stopped within 5 seconds once one can.
+It counts toward `max_running_per_user`, and keeps off reclaimable machines if its job must.
+
+### Racers and saves
+
+A racer loads its job's newest save and makes none, so the first attempt's saves are never displaced. If it finishes a piece, that part goes to the stores and not to the caches.
+If the first attempt ends unfinished, a racer goes on alone only if it had no save to make: it runs a job that cannot save, or one last step. Otherwise it is stopped, and the job resumes as usual.
+The queue's page has the log's rules.
+
+### Limits
+
+- A job that is simply far longer than its peers looks hung, and is raced in vain while slots are idle. That time counts toward its owner's fair share, and keeps a factory's pilot from leaving.
+- A task with under four finished jobs has no peers to judge by.
+- Merges of pieces, uploads, jobs of a held task, and a last try under `--skip-failed` are not raced. Nor is a job whose program has failed in a race.
+- Racing begins once every matchmaker is of release 0.7. A pilot of release 0.6 can be raced, and runs no racer.

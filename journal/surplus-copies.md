@@ -58,3 +58,25 @@ They now set the patience apart from the lease, so a store is away only when it 
 
 One loosening was right, and stays. While the third store does not answer for its copy, the good keeper may replace the bad one, and the third may then ask to drop. So the test fails a request only while there are fewer than three good copies.
 Five rules were then taken out one at a time (the proof, the keeper's reading, the flag, its cancelling, and the leader's decision), and each made a test fail.
+
+## The exact rules in release 0.7
+
+| Object | Gets its tombstone when |
+|---|---|
+| An attempt's | The attempt ends without reporting one |
+| A job's or a task's | Its owner runs `rm`. That is refused until it has ended, and while an unfinished task reads its outputs or waits for it. |
+| A delivered output, or an expired task's | The task was submitted with `--drop-copies` or an expiry. |
+| A bundle or image | Its last task is removed, or no task has used it within a day. It counts against the quota until then, but gives way to a new upload of the same size. A client whose request is refused, or is a repeat, frees it at once. |
+| An uploaded dataset | Its owner runs `dataset rm`. That is refused while an unfinished task reads it. An upload whose name is refused goes at once, and one whose request is never completed after a day. |
+
+`tess dataset rm` removes one version, whose number is never used again. Tasks over files of the archive go on. `rm` refuses to take files from a
+dataset that is made of outputs, unless forced. A dataset that has lost files is listed until it is removed too,
+and `dataset show` says so. A task, retry, merge, `cat` or `run-local` that would read a removed output is refused, whatever the caches hold.
+Every hour the leader drops the catalogue's entries of removed outputs and uploads that no task or dataset names.
+
+A removed task leaves its keys and its tombstones in the log's state for good, and a removed dataset or software its version's number.
+
+A restore normally changes nothing here. After one that lacks the stores' copy of the log, ids, attempt numbers and dataset versions skip ahead by more than the lost time can have used: for tasks, to a million
+plus 1,000 for each second of the grid's age and of a year more. This is the one rule that needs a right clock. Attempts that were live run again,
+and their objects and unused uploads are kept, since the lost history may have committed them. It may also have removed a task that is unfinished
+in the backup, so the restore lifts the tombstones under such tasks' names.

@@ -41,3 +41,11 @@ A transfer that keeps up during the sample, or waits for its own source, is now 
 An old case also began to fail: when a link broke, the store's refusal "a lane broke" could reach the sender before its own connection did break, and only breaks made it resume. The store now drops the connection.
 
 Reads do not race. A slow store is still waited for by `tess get`.
+
+## The exact rules in release 0.7
+
+A pilot sends its uploads one after another, so on a full link it has at most one that is partly sent. It sends several at once only if together they are no more than it finished in the last second.
+An upload of up to 64 KiB waits for none, and none waits for one that is 16 times larger or smaller. Uploads within the region, those to the centre, and pieces' parts for other regions take turns separately.
+
+A machine under notice sends its smallest output first. If it still has uploads after a second, the other machines of its region pause theirs until it has none, or only those of its site if the region keeps its outputs.
+A machine pauses for at most two minutes on end, and a quarter of its time. Parts that go to caches neither pause nor cause a pause.

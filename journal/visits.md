@@ -19,7 +19,7 @@ benchmark the first archive, of 250,000 to 330,000 visits, took 7.5 MB on a stor
 One mistake was caught in review: the deletion first ended at "all keys that start with the last one copied", and a piece's key starts with that of
 its job's first piece.
 
-**Over a month of nights** (`c3c0dbd`; [figures](../docs/reference/performance.md#a-month-of-nights)) the leader's memory and disk were level after the first week. The time to replace a member looked as if it grew, 23 s after night 8
+**Over a month of nights** (`c3c0dbd`; [figures](figures-0.7.md#a-month-of-nights)) the leader's memory and disk were level after the first week. The time to replace a member looked as if it grew, 23 s after night 8
 and 40 s after night 15, but the machine's load had grown to over 500 meanwhile. On a quiet machine after night 22 it was 18 s. What was left to grow in the log's state was a row of usage for each user and day.
 
 ## Usage
@@ -40,3 +40,24 @@ Listing the keys would make a command of 4 MB. Instead the command carries the n
 **The search for other members** read each table of the queue, catalogue and registry, and the maps and growing slices of the servers, for where entries leave. In memory, what never leaves is keyed by a server's name
 or address, a site, a user or a group. In the log's state these stay for good, each small and made by one request of a person's: a removed task's key and tombstones, a removed dataset's or software's header, a token that an admin
 issued or revoked, and the pages of a `dataset add` that was never finished. One row stays for each archive of usage, six a year at that size. None of those was changed.
+
+## The exact rules in release 0.7
+
+`tess usage --by site|user|group [--from T] [--to T]` gives core-hours by UTC day. It is kept for good, and every user may see it.
+There is a row for each day of each site, user and group. When 250,000 of one kind are over 35 days old, the leader moves them to one object in the stores,
+and a question about those days then needs a store.
+
+```sh
+tess usage --from 2027-01-01 --to 2027-01-31 --json | jq -r '[.name, .cpu_s / 3600] | @csv'    # a month's CPU hours by site
+```
+
+| Column | Is |
+|---|---|
+| Useful | The time of attempts that committed, and the saved part of the others |
+| Lost | The rest of their time |
+| Idle | What a site's pilots offered, less those two. An attempt counts on the day it ends, so one that still runs looks idle. |
+| CPU | The processor time that programs used, in useful and lost time alike, as pilots last reported it. It is not weighted by speed, and counts from when all matchmakers were of release 0.7. |
+
+A job counts for its user's first group. `tess usage --host H --at T` says whose jobs ran on a host, to an admin or, with
+`--join @TOKEN`, to the site. That is kept for 54 weeks. The matchmakers hold only the latest: once a week, or when 250,000 attempts have
+ended, the leader moves them to one object in the stores. A question about an earlier time therefore needs a store.

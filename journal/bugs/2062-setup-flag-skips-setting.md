@@ -15,3 +15,5 @@
 **Cost.** A function that both loads a table and sets a package up under one flag is refused once it has run at home. Reading ROOT's settings takes 0.4 s, at home and in each process of a job.
 
 **In 0.7.0.** Witnesses now refuse it, unless only rare events show it and no variable holds a differing number ([how](../map-checks.md)).
+
+`test_a_session[a setting that no variable holds]` shows what is still open.

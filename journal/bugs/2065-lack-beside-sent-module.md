@@ -15,3 +15,5 @@
 **Cost.** `os.listdir` or `os.walk` of a sent module's own folder is refused if the caller's has more names, since nothing shows which were wanted. Use `glob`. A fallback after a miss by a relative name is refused if the working folder has that file.
 
 **In 0.7.0.** A job now has sent files at the caller's paths, by mounts, and the tracer records what it misses ([how](../map-checks.md)). A listing of the working folder by compiled code or another program is left to the witnesses.
+
+`test_a_session[another program's listing of the working folder]` shows what is still open.

@@ -13,3 +13,5 @@
 **Cost.** Only merges that could not start, or nearly so, see other names. Jobs of 50,000 to about 65,000 such steps, which could commit, must be split.
 
 **Still open.** Over about 65,000 parts of one name still do not fit. A merge in rounds is ruled out, since nothing says that a user's merge can be applied twice. With `--entries`, or with only patterns as outputs, there is no refusal: how many steps write one name is known only once they have run.
+
+`job.TestAMergeWhoseShortNamesDoNotFit` shows what is still open.
