@@ -115,7 +115,7 @@ func (s summer) Write(p []byte) (int, error) {
 // within makes a request that needs a folder, and makes the folder if it is refused. Servers do not agree on the status for a missing one.
 func (d *webDAV) within(ctx context.Context, folder string, r request) error {
 	_, err := d.call(ctx, r)
-	if code := status(err); code == 0 || code == http.StatusMethodNotAllowed || errors.Is(err, fs.ErrExist) || folder == "." {
+	if code := status(err); code == 0 || code == http.StatusMethodNotAllowed || code == http.StatusLocked || errors.Is(err, fs.ErrExist) || folder == "." {
 		return err
 	}
 	d.makeFolder(ctx, folder)
