@@ -10,4 +10,4 @@
 
 **Test.** `TestDamageThatNothingReadsIsFound`, `TestWithMostStatesGoneTheWayOutIsNamed`.
 
-**Cost.** One reader, for at most 1% of the time. After a restart the check passes only when the tables have been read.
+**Cost.** One reader, at 4 MB/s at most. After a restart the check passes only when the tables have been read.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -91,4 +92,29 @@ func TestAnUnreadableStateIsSetAsideOnlyIfTheOthersCanDoWithoutIt(t *testing.T) 
 	if !setAside(two[1]) {
 		t.Fatal("an unreadable state was kept beside two whole ones")
 	}
+}
+
+func TestAReadThatWasHeldUpDoesNotPutOffTheNext(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, nil)
+	m := g.members[0]
+	g.append(10)
+	m.halt()
+	var held sync.Mutex
+	var readings atomic.Int64
+	m.cfg.VerifyEvery = func() time.Duration { readings.Add(1); return time.Millisecond }
+	m.fs = onTableReads(func() error {
+		held.Lock()
+		defer held.Unlock()
+		return nil
+	})
+	m.begin()
+	waittest.Until(t, "it has read its tables", m.Verified)
+	before := func() int64 {
+		held.Lock()
+		defer held.Unlock()
+		waittest.Until(t, "a read hangs", func() bool { return !m.Verified() })
+		return readings.Load()
+	}()
+	waittest.Until(t, "that reading and another have ended", func() bool { return readings.Load() >= before+2 })
 }

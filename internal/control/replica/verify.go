@@ -8,16 +8,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// verifyRest is how many times as long as a reading of the tables took the disk is left alone.
-const verifyRest = 100
+// restPerByte is how long the disk is left alone after a reading of the tables, which so takes 4 MB/s at most.
+// The time that the reading took is no measure: after one stall, a failing disk would go unread for days.
+const restPerByte = 250 * time.Nanosecond
 
 // verify reads every table at the start and from time to time, so that damage
 // is found while the other members' copies are whole.
 func (r *Replica) verify() {
 	for failedBefore := false; ; {
-		began := time.Now()
-		err := r.disk.Verify(r.running)
-		rest := max(r.cfg.VerifyEvery(), verifyRest*time.Since(began))
+		size, err := r.disk.Verify(r.running)
+		rest := max(r.cfg.VerifyEvery(), time.Duration(size)*restPerByte)
 		r.verified.Store(err == nil)
 		passing := errors.Is(err, syscall.EIO) && !failedBefore
 		failedBefore = err != nil

@@ -11,35 +11,36 @@ import (
 
 // Verify reads every table from its file, past Pebble's cache, and checks each block. Pebble itself reads a block
 // only when it is needed, which may be when the other copies are gone. Damage is a pebble.ErrCorruption.
-func (d *Disk) Verify(ctx context.Context) error {
-	names, err := d.tables()
+func (d *Disk) Verify(ctx context.Context) (size uint64, err error) {
+	names, size, err := d.tables()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	for _, name := range names {
 		if err := ctx.Err(); err != nil {
-			return err
+			return 0, err
 		}
 		failure := d.verifyTable(ctx, name)
 		if failure == nil {
 			continue
 		}
 		// A compaction may have read it whole, and deleted it.
-		if live, err := d.tables(); err != nil || slices.Contains(live, name) {
-			return errors.Join(fmt.Errorf("table %s: %w", name, blame(failure)), err)
+		if live, _, err := d.tables(); err != nil || slices.Contains(live, name) {
+			return 0, errors.Join(fmt.Errorf("table %s: %w", name, blame(failure)), err)
 		}
 	}
-	return nil
+	return size, nil
 }
 
 // tables lists the files that hold the database's present tables.
-func (d *Disk) tables() (names []string, err error) {
+func (d *Disk) tables() (names []string, size uint64, err error) {
 	levels, err := d.db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		names = append(names, table.BackingSSTNum.String()+".sst")
+		size += table.Size
 	}
 	slices.Sort(names)
-	return slices.Compact(names), err
+	return slices.Compact(names), size, err
 }
 
 func (d *Disk) verifyTable(ctx context.Context, name string) error {
