@@ -141,14 +141,22 @@ func (b *backlog) waitingUnits(j *queue.Job, first, end uint32) (units []schedul
 	}
 	for _, p := range pieces {
 		u := b.withStores(b.waitingUnit(id.Task, p))
-		if u.Untried = len(j.Earlier) == 0 && p.Whole(); u.Untried {
-			if regions, err := j.Task.StockedIn(id.Job); b.check(err) && len(regions) > 0 {
-				u.Region = regions[len(regions)-1]
-			}
+		if u.Untried = len(j.Earlier) == 0 && p.Whole(); u.Untried && j.Task.Progress.GetStocked() {
+			u.Region = b.lastStockedIn(id)
 		}
 		units = append(units, u)
 	}
 	return units
+}
+
+// lastStockedIn is empty for a job that no relay has a ticket for.
+func (b *backlog) lastStockedIn(id schedule.JobID) (region string) {
+	if v := b.view(id.Task); v != nil {
+		if regions, err := v.StockedIn(id.Job); b.check(err) && len(regions) > 0 {
+			return regions[len(regions)-1]
+		}
+	}
+	return ""
 }
 
 // proposed notes that a's binding is on its way to the log.

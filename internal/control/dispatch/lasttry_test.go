@@ -17,7 +17,7 @@ func TestAJobThatRanOutOfTimeTwiceGoesBackToWhereItHadLess(t *testing.T) {
 	}
 	info := &queue.Info{Spec: &api.TaskSpec{Program: &api.Program{}}}
 	j := queue.NewJob(info, &queue.Plan{}, history)
-	j.Task = &queue.View{Info: info}
+	j.Task = &queue.Header{Info: info}
 	u := unit(1, j.Piece(0, 1))
 	if len(u.Avoid) != 2 || u.Outgrew != 1 || slices.Index(u.Avoid, retry.Place("", "first", "")) != 0 {
 		t.Errorf("it avoids %v, of which it outgrew %d", u.Avoid, u.Outgrew)
@@ -43,7 +43,7 @@ func TestAPlaceWhereAJobMissedItsDataIsNoFailureUntilItsProgressIsAtStake(t *tes
 		}
 		info := &queue.Info{Spec: &api.TaskSpec{Program: &api.Program{}}}
 		j := queue.NewJob(info, &queue.Plan{}, history)
-		j.Task = &queue.View{Info: info}
+		j.Task = &queue.Header{Info: info}
 		p := j.Piece(0, 1)
 		p.NextAttempt = uint32(len(c.attempts) + 1)
 		u, got := unit(1, p), ""

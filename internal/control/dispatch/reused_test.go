@@ -13,7 +13,7 @@ func TestTheInputsOfReusedStepsAreNotStaged(t *testing.T) {
 		Files: []uint64{1, 2, 3}, Sizes: []int64{10, 10, 10}, Friends: []uint64{11, 12, 13}, FriendSizes: []int64{1, 1, 1},
 		Reused: []*api.Reused{{Steps: []*api.SameSteps{{First: 0, End: 1}, {First: 2, End: 3, From: 1}}}},
 	}, nil)
-	job.Task = &queue.View{Info: info}
+	job.Task = &queue.Header{Info: info}
 	inputs := unit(1, job.Piece(0, allSteps)).Inputs
 	for _, in := range inputs {
 		if in.File%10 != 2 {

@@ -15,7 +15,7 @@ func TestAJobOfStepsNeedsTheTimeOfOne(t *testing.T) {
 		program := &api.Program{Command: []string{"a", "{slice}"}, Slices: 2, Checkpoint: c.checkpoint}
 		info := &queue.Info{Spec: &api.TaskSpec{Program: program, Needs: &api.Needs{TimeS: c.time, EstimateS: c.estimate}}}
 		j := queue.NewJob(info, &queue.Plan{}, nil)
-		j.Task = &queue.View{Info: info}
+		j.Task = &queue.Header{Info: info}
 		if got := unit(1, j.Piece(0, 2)).Needs.Time; got != c.want {
 			t.Errorf("%+v: it needs %v", c, got)
 		}

@@ -134,3 +134,19 @@ func TestAHandoutThatHangsIsRaced(t *testing.T) {
 	s.fallSilent()
 	fast.until("the racer, which cannot save, is stopped with it", holding(b), func(r *api.SyncResponse) bool { return len(r.GetStop()) > 0 })
 }
+
+// A job that waits again is read off the loop, from a snapshot that is closed before the loop asks where it is stocked.
+func TestAStockedJobThatIsReleasedRuns(t *testing.T) {
+	g := start(t, nil)
+	p := g.pilot("p")
+	g.submit(1)
+	busy := p.take()
+	task := g.submit(1)
+	g.handOut(task)
+	for _, action := range []queue.Control_Action{queue.Control_ACTION_HOLD, queue.Control_ACTION_RELEASE} {
+		g.command(&queue.Command{Kind: &queue.Command_Control{Control: &queue.Control{Action: action, Task: task, Jobs: []uint32{0}}}})
+	}
+	p.until("it is bound", p.success(busy, "a", "b"), func(r *api.SyncResponse) bool {
+		return slices.ContainsFunc(r.Bindings, func(b *api.Binding) bool { return b.Id.Task == task })
+	})
+}

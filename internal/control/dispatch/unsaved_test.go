@@ -16,7 +16,7 @@ func TestAJobThatWentOnUnsavedCountsAsOneThatCannotSave(t *testing.T) {
 		info := &queue.Info{Spec: &api.TaskSpec{Program: program}}
 		earlier := &queue.Run{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: 1}, Outcome: api.Outcome_OUTCOME_LOST, Usage: &api.Usage{Unsaved: unsaved, WallS: 7200}}}
 		j := queue.NewJob(info, &queue.Plan{}, &queue.History{Runs: []*queue.Run{earlier}})
-		j.Task = &queue.View{Info: info}
+		j.Task = &queue.Header{Info: info}
 		return unit(1, j.Piece(0, uint32(j.Steps.Count())))
 	}
 	if u := describe(&api.Program{}, ""); u.Estimate != 0 || !slices.Equal(u.Lost, []float64{7200}) {

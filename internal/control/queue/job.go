@@ -30,7 +30,7 @@ func (p phase) word() string {
 
 // A Job is one job as it was in a snapshot.
 type Job struct {
-	Task        *View
+	Task        *Header
 	Number      uint32
 	State       string
 	Waiting     bool // may be bound
@@ -116,7 +116,7 @@ func (v *View) Job(number uint32) (*Job, error) {
 		return nil, err
 	}
 	j := NewJob(v.Info, plan, h)
-	j.Task, j.attemptFloor = v, v.Progress.GetAttemptFloor()
+	j.Task, j.attemptFloor = &v.Header, v.Progress.GetAttemptFloor()
 	j.State, j.Waiting, j.Blocked = st.phase().word(), st.phase() == waiting, st.phase() == blocked
 	j.NextAttempt, j.Reason = nextAttempt(v.Progress, h), v.reason(st.phase(), h)
 	j.Since = time.UnixMilli(max(h.GetSinceMs(), v.Progress.GetSinceMs()))

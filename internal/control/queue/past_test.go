@@ -17,7 +17,7 @@ func sixSteps(tries uint32, attempts ...*api.Attempt) *Job {
 		h.Runs = append(h.Runs, &Run{Attempt: a})
 	}
 	j := NewJob(info, &Plan{}, h)
-	j.Task = &View{Progress: &Progress{MaySkip: 3}}
+	j.Task = &Header{Progress: &Progress{MaySkip: 3}}
 	return j
 }
 

@@ -16,11 +16,16 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// A View reads one task from a snapshot of the database. It lasts as long as the snapshot, and suits one goroutine.
-type View struct {
+// A Header is what has been read of a task as a whole. It reads nothing more, and so may outlast its snapshot.
+type Header struct {
 	ID       uint64
 	Info     *Info
 	Progress *Progress
+}
+
+// A View reads one task from a snapshot of the database. It lasts as long as the snapshot, and suits one goroutine.
+type View struct {
+	Header
 
 	r pebble.Reader
 	// Jobs are mostly read in order, so the last page of each kind is kept.
@@ -40,7 +45,7 @@ func Read(r pebble.Reader, task uint64) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &View{ID: task, Info: &Info{}, Progress: p, r: r, statesPage: math.MaxUint32}
+	v := &View{Header: Header{ID: task, Info: &Info{}, Progress: p}, r: r, statesPage: math.MaxUint32}
 	_, err = record.Get(r, infoKey(task), v.Info)
 	return v, err
 }
