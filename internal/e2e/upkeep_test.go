@@ -140,7 +140,8 @@ func TestServersAreDrainedAndRemovedUnderLoad(t *testing.T) {
 	stop()
 	stopReading()
 	awaitHealthy(g)
-	g.Kill("store-1") // so each output must be on both that are left
+	wipe(t, g, "store-1")       // so each output must be on both that are left
+	startNodes(t, g, "store-1") // since users get no answer while only one store is up
 	l.audit(l.tasks...)
 }
 

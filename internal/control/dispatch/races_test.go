@@ -131,7 +131,7 @@ func TestARacerTakesOverFromASilentPilot(t *testing.T) {
 		return !s.runs()[0].Live()
 	})
 	fast.succeed(b, "a", "b")
-	s.expectCommitted(s.task, 2)
+	s.expectCommitted(s.task, b.Id.Attempt)
 }
 
 func TestARacerThatWouldGoUnsavedEndsWithItsRival(t *testing.T) {
