@@ -73,3 +73,86 @@ One run each, side by side on loopback, on 32 cores that were already busy. A fa
 | HTCondor 23.9 | 22 s | 0.11 s |
 
 Both fit in a cycle of 30 s, so HTCondor's pilots are not batched into clusters, and Kubernetes is listed and not watched.
+
+## The exact rules in release 0.7
+
+### HTCondor
+
+`tess factory --config site.yaml --dry-run` prints the submit file. It requests the pilot's cores, memory and GPUs, and 1.25 times its disk. It limits the job to `pilot.time`, and asks
+for `pilot.notice` in which to vacate. A pilot's output comes back to the factory's `dir` when it ends, so a failure is quoted in `tess grid`.
+
+The script holds the site's token unless `pilot.token_file` is set. It lies in `dir`, closed to other accounts, while its job is queued. The worker's copy deletes itself.
+
+| A pilot that is | Is |
+|---|---|
+| Held before it joins | The site's problem at once, with HTCondor's reason. It is replaced after `join_within`. |
+| Held or evicted after it has joined | Removed. Its jobs go on elsewhere, and lose no try. |
+| Idle | Left to wait. After `start_within` with none running, it is the site's problem. |
+
+Pilots are then grid-universe jobs, which also carry the `xcount`, `maxMemory` and `maxWallTime` that an entrypoint's routes read. `token_file` holds a SciToken, which you must keep renewed.
+For a proxy, add `x509userproxy = FILE` to `submit`. A line there replaces the factory's own, so it can also name another `grid_resource`.
+
+An entrypoint that does not answer is the site's problem. Its pilots keep their places under the limits until it returns, since they may still be running.
+
+### EC2
+
+This factory uses the official SDK, and has been **tested only against a mock** on loopback. `credentials` is a file with an access key and a secret key. Only `credentials: sdk` searches the SDK's usual places.
+
+Each pilot is a one-time spot instance that watches for its interruption notice. It powers off, and so terminates, when its pilot ends or `pilot.time` is up.
+The image needs the token file, which `pilot.setup` may fetch, and `tess` unless pilots bring themselves. The token is never put in the user data. The pilot keeps its jobs from the metadata service, and so from the instance's role.
+The image needs Linux 5.6 for that, and without it the instance powers off. Jobs that are not isolated keep the pilot's account, and are not kept out.
+
+| Matter | Rule |
+|---|---|
+| Fleets | With `instance_types` or `subnets`, EC2 chooses among all their pairs by price and spare capacity. Every type must have what `pilot` lends. A fleet needs a `launch_template`, whose default version holds the security groups and terminates instances at shutdown. |
+| One type | `instance_type`, with an optional `subnet` and `security_groups`, needs no template. |
+| `pilot.disk` | The root volume of `image` is enlarged by 1.25 times this, which needs `ec2:DescribeImages`. With `pilot.scratch`, or with the image named only in the template, the volumes are left as they are. |
+| `pilot_hour` | It is the most that is bid, so the budget holds. AWS takes an instance back when the spot price passes its bid, so give the dearest type's on-demand price for the fewest interruptions. |
+| `egress_per_gb` | All that an instance's network cards send is charged to the budget, each cycle. If your stores or caches are in the same zone, give a price that allows for that. Pilots of release 0.6 report nothing. |
+
+Traffic cannot be set aside beforehand. When it and the time used so far reach the limit, every pilot gets notice. So the limit can be passed by about a cycle's traffic and the last saves, and by what is sent while the factory or the grid is down.
+
+One call starts up to 200 instances, each of which asks cloud-init for the end of its name. A call that EC2 throttles is
+made again in the next cycle, and is no failure of the site's. One that it refuses, as for lack of capacity, is a failure and costs nothing. If any try of it failed in another way, its instances count as running until
+listings can no longer lag, which is five minutes, and are stopped if they turn up.
+
+### Kubernetes
+
+| Key | Meaning |
+|---|---|
+| `server`, `ca_file`, `token_file` | In the cluster, `https://kubernetes.default.svc`, and `ca.crt` and `token` in `/var/run/secrets/kubernetes.io/serviceaccount`. The token is read for each call, so it may be rotated. A kubeconfig is not read. |
+| `image` | The system that jobs see. It needs `sh`, and the tools to fetch tess unless `pilot.program` names it there. |
+| `pod`, `container` | Merged into the pod and into its container. Objects are merged, lists are joined, and `null` removes a key. The API server refuses an unknown field, which `tess grid` then quotes. |
+
+A pod requests the pilot's cores, memory and `nvidia.com/gpu`, and 1.25 times its disk. It works in an `emptyDir` at `/tmp`. Its grace period is `pilot.notice`. It is never restarted, and the factory deletes it once it has ended.
+The site's token is in a secret that the factory writes, and pods get no token of the cluster's.
+
+Sandboxes make namespaces and mount `/proc`. So a pod has a user namespace (`hostUsers: false`), an unmasked `/proc`, and no seccomp or AppArmor profile, and its namespace must allow that. It is not privileged.
+Where that is forbidden, serve one user with `pod: {spec: {hostUsers: null}}` and `container: {securityContext: null}`.
+
+| When | `tess grid --check` and `tess why` name the site |
+|---|---|
+| An image cannot be pulled, or a container cannot be made | At once. The pod is replaced after `join_within`. |
+| A quota or a policy refuses pods, or they fail before they join | At the second try, with the refusal or the end of the pod's output. |
+| Pods cannot be scheduled | After `start_within` with none running, since an autoscaler may be adding nodes. |
+
+### Slurm
+
+Each pilot is a one-node job that runs `tess pilot` as a step, so it hears of a preemption when the grace time begins. Set
+`pilot.notice` to the shorter of `GraceTime` and `KillWait`. With `min_time`, backfill may shorten the job; the pilot asks Slurm
+for its end and leaves before it. `options` adds arguments to `sbatch`, and a `--clusters` there also holds for listing and stopping. `--array` is refused, since it would pass the limits.
+`pilot.disk` becomes `--tmp` if the partition's nodes declare a `TmpDisk`.
+
+A pilot that Slurm holds for a reason which waiting will not cure, such as `PartitionTimeLimit` or a used-up allocation, is the site's problem in `tess grid`.
+It is replaced after `join_within`, unless backfill may yet shorten it, and in any case when the factory restarts.
+
+| Matter | Rule |
+|---|---|
+| Nodes | A job asks for a range, from the fewest up to as many as have work, and Slurm gives it as many as it can. Work for one node is enough to ask for the fewest. A waiting job counts against the limits with the most that it may get. |
+| Time | With `min_time`, the factory reads the idle nodes from `sinfo`, and the planned starts on them from `squeue`. It takes the hole with the most node-hours, and asks for at least its length, less three minutes. Without that, Slurm 22.05 and some later releases would give a backfilled job only `min_time`. |
+| No hole | If it sees none, as where Slurm hides others' jobs, the job waits for any of `min_time` or longer. One that has missed its hole by three minutes is replaced by such a job. |
+| Idle nodes | Slurm takes a job's nodes back only together, so its pilots stay for as long as any has work. All leave once none has had any for `pilot.idle`. They agree on that through `dir`, with or without the factory. |
+| A bad node | The job goes on without it. Its pilot is not started again. |
+| Lowered limits | Whole jobs are cancelled, the newest first. Their pilots get notice. |
+
+A shared budget starts nothing here until it grants the fewest nodes at once.

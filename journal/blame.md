@@ -33,3 +33,19 @@ With the mistyped task running, the other user's job took 0.0 to 0.1 s in seven 
 
 A broken machine that serves one user, with no disk error, is not rested until one of its jobs has succeeded elsewhere. Each job visits it once, at no cost in tries.
 Two users who make unexplained mistakes at once can still rest a pilot, until their tasks are held.
+
+## The exact rules in release 0.7
+
+### Outages
+
+| | The pilot |
+|---|---|
+| A reply is lost, late or repeated | Sends its whole state again, as in every request. Nothing runs twice. |
+| A relay refuses, or has lost the leader | Moves to the next, at once the first time. |
+| A relay freezes | Moves when it has ignored pings for 6 s or an answer is a sixth of a lease overdue. That allowance doubles with each late answer, so overload breeds no storm. |
+| No leader, or no relay | Keeps computing, holds its results, and takes work from its region's stock. With no job it leaves after `--idle-exit`, as ever. If all its jobs have failed or wait for data, it waits as long again as the oldest had run, up to an hour, and at least `--idle-exit` and a lease. With a result it waits for 240 leases (four hours) after it last computed. After that, or after 480 leases in any case (or `--idle-exit` if longer), it drops what it holds and exits 1. With `--idle-exit 0` it waits for ever. |
+| The stores are away or full | Holds finished outputs on its disk, and offers their cores again. |
+| No store answers it for about a lease, or its uploads keep breaking for that long | Takes no work until one does. A store with no partner or a failing disk does not count while two others are silent. Its finished jobs, and those that wait for sent files or software, may run again elsewhere. |
+| A write to its disk is out for a lease, and at least 10 s | Takes no work until that returns. All its jobs may run again elsewhere. |
+| A `--mount` or a CVMFS repository is silent for a lease, and at least 30 s, before a program starts | Hands the job back at no cost in tries, and later ones that need it at once. A program that is running already is held only to its `--time`. |
+| Its site's token is revoked or expires | Kills its jobs and exits 1. |

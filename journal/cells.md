@@ -114,3 +114,51 @@ committing 0 to 8% more jobs. An idle pilot has no spare, and held 17.4 to 17.7 
 
 Asking what a cell that waits could miss turned up an older hole. When a hidden file is replaced by a rename, the kernel drops the mount that covers it, and a reused cell showed the new file to later jobs.
 A waiting cell is now dropped if any hidden path has a new inode. A job that is already running still sees the file.
+
+## The exact rules in release 0.7
+
+### What a pilot lends
+
+| Lends | Default |
+|---|---|
+| `--slots` | The cores that the process may use. |
+| `--memory` | 95% of the machine's, or of its control group's limit. If `--dir` is on tmpfs, scratch comes out of this: at most half of it, unless `--disk` is given. |
+| `--disk` | 80% of what is free in `--dir`, measured again when the pilot has no job and raised if that has doubled. Software, images and sent files that no job uses may take a tenth as much again, and so may copies of sent files. Inputs that no job uses stay for `--keep-inputs` (1 min), in what no job has been promised. |
+| Tags | Each `--tag`; `arch=amd64` or `arch=arm64`; `cvmfs=REPO` for each `--cvmfs REPO`, or `--cvmfs REPO=FOLDER` if it is mounted elsewhere; `apptainer` if it finds that program and can show it to jobs. |
+
+Say `--reclaimable=false` for a machine that stays, to attract jobs that cannot save. Explicit values are taken as given, even beyond what the machine has.
+
+The pilot works in a new folder in `--dir`, or in `TMPDIR`, and removes that when it leaves. Any number of pilots may share a `--dir`, also on NFS or Lustre, and each counts its free space as its own unless it has `--disk`.
+A killed pilot's folder is removed by the next that starts there: at once on the same machine, and after an hour of silence from any other. A pilot that was only paused for that long drops its work and exits 1.
+
+### Isolation
+
+A job runs in a **sandbox**: user, mount, process and IPC namespaces of its own, with no capability and no way to gain one. It sees
+the system's folders and each `--mount`, read-only. It does not see home directories, other jobs or the pilot's process.
+Jobs of a root pilot run as `nobody`, and read only what others may. Any other pilot's jobs have the rights of its account.
+An image's job also sees the prefix of Apptainer; of a home, only Apptainer's own files, and `lib` if its helpers are there.
+
+A sandbox's first process, `tess-sandbox`, starts the programs and holds no secret. When the pilot dies it kills them and exits, and if it is
+killed itself the kernel kills the rest, so a killed pilot leaves no job running. An emptied sandbox waits 3 s for another job of the same user, and never
+serves a second user. While it runs jobs, a pilot also builds one spare sandbox for the next user, and keeps it for at most 30 s.
+
+Sandboxes share the machine's network, because many sites forbid network namespaces. Jobs can reach what any local user can, but for
+what is barred. There is no limit on a job's processes or CPU beyond its lower priority.
+
+A pilot builds a sandbox when it starts. Only the kernel's refusal, twice in a row, counts as a machine without namespaces. On any other
+failure, such as a full disk or a used-up `user.max_user_namespaces`, the pilot exits 1. Each sandbox also takes one of the account's
+`kernel.keys.maxkeys` (200 by default) if the pilot has a session keyring; a job that gets no sandbox is handed back. So is one whose
+program cannot start because the machine is out of processes, memory or open files. Neither costs a try.
+
+The matchmaker then binds only that user's jobs there. Keep no other token where that account can read it. With an ordinary site token such a pilot exits 1,
+unless it has `--any-user`, which suits a grid whose users trust one another, or `--fallback-user USER`, to serve only one who may read that token. On such a machine `tess up` runs only the admin's jobs, unless it is given `--any-user` too.
+Such jobs share no inputs, images and software do not run, and `tess grid` counts the pilot as unisolated.
+They can reach a cloud's metadata service. A traced job's processes die with `tess-sandbox`, and the System V objects that it has made are removed when it ends.
+An untraced job's objects stay, and if `tess-sandbox` is killed, the pilot, or the next in its folder, kills what is left of it.
+
+### Limits
+
+Memory is held by the kernel if the pilot is alone in a delegated version 2 control group, as under systemd's `Delegate=yes`.
+Otherwise each sandbox is measured about as often as the rest of its memory could be filled, between 25 ms and 2 s apart; that
+counts open memfds and System V segments too. On tmpfs the group's limit includes the job's disk, and the watch sees to its memory.
+Disk, time and the number of processes are always watched. `--check` says which applies.

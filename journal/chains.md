@@ -49,3 +49,42 @@ warning, since that is how a bad output is withdrawn; tasks over the dataset are
 A tombstone of the lost history covered `task/N/`, so a task that was unfinished in the backup could never store again. Renumbering
 such tasks breaks every id that users hold, and an epoch in object names needs every pilot to be upgraded first. A tombstone that
 lifts earlier ones needs neither, and an older store takes it for a prefix that matches nothing.
+
+## The exact rules in release 0.7
+
+| With `--input-task` | |
+|---|---|
+| `--glob G` | Only the outputs whose name, last element or folder fits `G`, with or without its `step-K/`. The task fails if none does. A wildcard never picks `stdout` or `stderr`. |
+| `--files-per-job`, `--size-per-job` | Split them as they split a dataset. A job keeps the dataset and labels of its inputs, and never mixes them. If two input tasks have the same, the label `input_task` keeps them apart. |
+| `--gather` | One job gets them all, in job and step order, up to 10,000. The file `$TESS_INPUTS_FILE` has a JSON list of each one's `task`, `job`, `name`, `dataset`, `labels` and any `meta`, of at most 4 MiB. `$TESS_INPUTS` is that list too, or past 120 KiB the file's path. |
+
+The jobs of a task over outputs are known only when it starts. Until then it counts as one job, and `--dry-run` cannot show it.
+If the queue then has no room for its jobs, it waits for room. Jobs that wait for other tasks do not count against it, nor against a retry.
+
+| The task before it is | It is | Until |
+|---|---|---|
+| Queued or running | `queued` | That one is done |
+| Failed | `held` | `tess retry` of that one |
+| Cancelled | `held` | `tess retry --cancelled` of that one |
+| Held | `held` | That one goes on |
+
+`status`, `why` and `wait` name the first task in the chain that needs attention. A task that is more than 256 links away shows a hold, or its end, up to two minutes late, and does not name the cause. Nothing later needs a `release`. A task that stays held
+for `max_wait` fails. A task cannot be removed while another waits for it.
+
+### Going on past bad files
+
+`--skip-failed N`, or a share such as `1%`, lets a task be done without that many of its steps.
+
+| | |
+|---|---|
+| A step is left out | When no origin can supply its input, or it fails on the job's last try and has failed on another machine too, if there is one. Running out of time, disk or memory on an earlier try, which had less, does not count. To find that out the job moves, at no cost in tries; after eight moves, a machine on which a step has just succeeded is believed. With `--entries`, a machine that has done none of the task first tries two samples from the same file, and hands the job on if both fail. The job merges its other steps and commits. |
+| A job fails | If it has one step, or every step fails, or its merge does, or it runs out of time or disk, or would leave out more steps than fit in its report, which is about 100,000. All its steps then count as left out. |
+| The task is done | When every job has ended, one has committed, and no more steps are left out than allowed. Otherwise it has failed. |
+| The allowance | Is for the task and its retries together. A share is rounded down. A bad file counts once for each slice and each value of `--each`, and once with `--entries`. |
+| `tess retry` | Runs the failed jobs again. A job that has committed stays as it is, and so do tasks that have started on the outputs. |
+| `tess merge TASK --skip-failed N` | Merges what a failed task has made, if it lacks no more than N steps. |
+
+| Field | Holds |
+|---|---|
+| `left_out` | `task`, `job`, `step`, `inputs` and `reason` of each step or job that was skipped, and each trial that `--max-jobs` cut short. Steps count from 0. Past 10,000 entries or 2 MiB, `more_left_out` counts the rest. Past 256 KiB of one job's, the reasons are only in its stderr. |
+| `code` | For each task and retry that made outputs: its command, and the hashes of what was sent and of its image. A private task's command is not given. Of a task that you may not see, you get only numbers and the hash of what was sent. |

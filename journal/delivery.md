@@ -79,3 +79,55 @@ Expiry runs on the queue's age, as other timers do. The age lags by up to a swee
 
 `e2e.TestPromisesHoldForDeliveryWhileNodesAndDestinationsFail` passed on seeds 1 to 4, with 144 tasks on seeds 2 and 3, and under the race detector on 4. It fails without the verification, the tidying, or the check of the mark.
 `replay --deliver` of `faults` 7 (`--scale 0.08 --regions 3 --data 0.3`) delivered 547 jobs of 102 tasks with no violation, before folders were moved whole. Seed 8 did so afterwards, with 583 jobs of 103.
+
+## The exact rules in release 0.7
+
+### Folders
+
+`eos:skims/v3` is within your own folder, `/user/NAME`. A path that starts with `/`, `user/` or `group/` is from the destination's top, and must lie in
+your folder or in `/group/NAME` of a group of yours. An admin's own folder is the top. Only a task's owner or an admin may export it.
+Who can read the files is up to the destination, even for a `--private` task.
+
+A folder holds one task, and ends as `tess get` would leave it: `0/skim.root`, `0/stdout`, and so on. Each job is copied as it commits. `manifest.json` comes last,
+when the task has ended, and says whether it is complete. After a `tess retry`, the new jobs follow, and that manifest is replaced. No other file ever is.
+Files are written under `.tess-parts`, and get their names only when they are whole and verified. A job's folder appears all at once, except on S3, in an XRootD cluster, or if it was there before.
+
+| What happens | Result |
+|---|---|
+| The destination is down, full, or refuses the credential | Delivery is delayed for as long as it takes. `status` and `why` give the cause, and `tess_deliveries_delayed` counts such deliveries. |
+| A store or the leader dies | Another goes on. A file that was under way starts again, and one that is there is compared. |
+| A different file, or a link, is in the way | The other jobs are delivered. Delivery then stops, and `wait` exits 1. |
+| The folder is another task's | The submission is refused if that one is still being delivered. Otherwise delivery stops, and writes nothing. |
+| The task may have counted a file twice | It gets no manifest without `export --allow-equal-inputs`. |
+
+`tess export` to the same folder checks every file again and copies what is missing. With `--cancel` it gives that delivery up. Until one or the other, `tess rm` needs `--force`.
+
+An output is sent by a store that holds it, one in the destination's region if there is any, so it crosses at most one link. If no holder may reach the destination, another store passes it on.
+Only `transfers` limits it, and not the region's `link`.
+
+| Kind | How a file is verified | What keeps it from overwriting | Limits |
+|---|---|---|---|
+| Folder | It is synced and read back from the disk. | A folder cannot replace one that has files, and a hard link nothing. | The file system needs hard links. No symlink below the top is followed. |
+| WebDAV | By the server's adler32, or else read back | `MOVE` with `Overwrite: F` | No `\` or control character in a name. The server follows its own symlinks, so users must not be able to make any there. |
+| XRootD, over HTTP | The same. Set `xrootd.chksum adler32`. | It ignores `Overwrite`, but a folder cannot replace one that has files. | The same. In a cluster, for `manifest.json`, and in a job's folder that was there before, there is only a look before each `MOVE`: another program's file that appears in that instant is replaced. No `?` or `%` in a name, no last character that is a space or not ASCII, and in a cluster no space. |
+| S3 | The server checks each part's MD5. | A look first, and `If-None-Match: *` | The keys must be allowed to list. |
+
+Only a folder keeps which files are executable. They are tested against Go's WebDAV server, XRootD 5.9 and SeaweedFS, and not against EOS, dCache or AWS.
+
+### Dropping the stores' copies
+
+With `--deliver NAME:FOLDER --drop-copies` and a durable destination, each job's output is read back from there in full, and then leaves the stores and your quota.
+`get`, `logs`, chains and datasets go on working: the stores read the destination for them, and every byte is verified. `export` never drops a task that was not submitted so.
+
+The folder is then the only copy. Leave its files, and `.tess-task` and `.tess-lists`, where they are. A file that is changed or removed is reported as lost, and while the destination is down, readers wait.
+Nothing is dropped while a store of release 0.6 is running. After a restore without the stores' log, outputs that were dropped since the backup may be reported as lost, though they are in the folder.
+
+Outputs and logs count for their owner, and for the first of the groups that the owner had at submission. Uploads count only for the user. At either quota, a task is
+held before its next job starts, until room is freed and it is released. `tess quota --all` lists everyone.
+
+### Expiry
+
+Nothing expires by default. `--keep 30d`, or the operator's `settings.keep_outputs` for new tasks that give no `--keep`, has a task removed as by `tess rm` that long after it has ended
+and been delivered. `submit` says so, and `status` gives the time that is left. `tess keep 17 90d` or `tess keep 17 forever` puts it off.
+
+The time counts only while the grid has a leader, and no clock's jump shortens it. A task stays while a delivery is unfinished or stopped, an unfinished task reads it or waits for it, or a dataset is made of it.

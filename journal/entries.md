@@ -44,3 +44,18 @@ pilot and its other users' jobs. So it runs in a helper process with a limit, wh
 
 Linking it costs every role 6 MB of binary and about 100 more page faults at start. `tess --help` went from 16.5 to 18.1 ms of CPU time,
 and a sandbox's supervisor from 9.2 to 9.7 ms (medians of 150, on a busy machine).
+
+## The exact rules in release 0.7
+
+- **A range lasts about `--save-every`** (5 min). A machine's first range of a task is 1/256 of a file, and each later one is sized from the
+  time that the last took, to fill nine tenths of the interval. So ranges differ from run to run. None spans two files, or is less than 1/10,000 of one.
+  If the program takes over half the interval to start, ranges last twice its start.
+- **Up to 32 MiB are first tried as one range,** which spares a quick program two starts. If that is not done in 30 s, it is killed and the small range follows.
+  This is not done with `--preview`, `--sample` or a `--save-every` under 5 min, nor where failed steps may be left out.
+- **`--entries-per-step N`** makes them `0` to `N`, `N` to `2N` and so on. A file may have at most 10,000.
+- A file with no entries gets one step, from 0 to 0. A file that is not ROOT's, is cut short or lacks the tree fails its job, with its name and the trees that it has.
+- **Copy a file's other trees, such as `Runs`, only when `{first}` is 0.** Otherwise the sum of weights is counted once for each range. A job fails, with the tree's name, if two ranges of one file
+  each return a ROOT file with a whole copy of one of its trees. That is a tree of the same name and length whose columns start with the same numbers, so a range may write its own sums under that name.
+  Copies under another name, of histograms, or in other formats are not noticed.
+- The pilot reads the count through the caches, with [groot](https://go-hep.org). Add `--stream`: otherwise each machine that runs a part of a file fetches all of it.
+- The grid counts 10,000 steps to a file, and `tess show` names a piece by those: steps 10001 to 15000 are the first half of the second file.

@@ -26,3 +26,18 @@ An inode seen today says nothing of the day of the read, since a link may have b
 - While their origin does not answer, `get` of copies waits, and then exits 75. At first it refused them, which a fault test caught on a fresh seed. Another seed showed the same refusal while their disk was unmounted, which now waits too. Logging the first verdict would spare later fetches that wait; it is not built.
 - Copies are refused too after they have been touched, on S3 and plain WebDAV, and past about 300,000 of them.
 - `logs` and `cat` do not check, and the dataset still lists both names.
+
+## The exact rules in release 0.7
+
+| Command | Does |
+|---|---|
+| `dataset add NAME PATH...` | Registers files and folders of the archive where they lie. A path that is not there may be a pattern, such as `'run2026/*/muon*.root'`, with `**` for any depth. As in a shell, no wildcard stands for a leading dot. Each path and pattern must give a file, as must each choice in braces. A file that several links lead to counts once. If it is a link at only some origins, their copies must be seen to be equal within 10 s. An empty folder below them is refused without `--skip-empty-folders`. With `--expect-files N`, so is a dataset of any other number of files. |
+| `dataset upload NAME PATH...` | Copies files from your machine to the grid. A file that several links lead to, hard ones too, counts once. It is stored under its other names too, which are listed, so that a task file can ask for them. |
+
+A list for `--from` has one of three forms. Paths start at the archive's root, and lines that start with `#` are skipped.
+
+| Each line | What happens |
+|---|---|
+| `PATH` | The origins look it up. It may be a folder. |
+| `PATH`, `SIZE`, optionally `ADLER32`, separated by tabs | Taken on trust, and checked when the file is first read. Files of equal size are looked up at the origins that answer, so that one which several links lead to is taken once. Two that also share an adler32, or with none their name, are refused if only an origin that is down may have one of them. |
+| The eight or nine tab-separated columns of a Rucio replica dump | The same. Only available replicas count. Where there is no path, Rucio's `scope/md/5s/name` is used. |

@@ -125,7 +125,38 @@ With the real `Repack` and the later scheduler in the model, over twenty seeds:
 
 The replay's pilots now leave after one cycle, not two, which is worth 0.2 to 0.4 of these points. On real processes seed 1 went from 5.0 to 3.2% in
 `night` and from 7.7 to 4.1% in `stampede`, finishing in 81.2 s both times and in 92.6 s against 93.7. Seed 2 ran while the machine was saturated, and gave 5.5
-and 5.3%, finishing in 91.1 s against 84.0 and 104.9 against 100.7. The scheduler changed between these runs too. `docs/sites/sites.md` has the fresh seeds.
+and 5.3%, finishing in 91.1 s against 84.0 and 104.9 against 100.7. The scheduler changed between these runs too. [The figures](figures-0.7.md#factories) have the fresh seeds.
 
 `Repack` acts only on a factory's pilots, since nobody would replace another. The pilot is told to go by the leader and not stopped through its back end: a
 `SIGTERM` gives a save only the notice, and an admin's `stop` may give it nothing.
+
+## The exact rules in release 0.7
+
+Each cycle (30 s) it lists its pilots and offers the matchmaker what it could still lend. The matchmaker may stage data for that
+capacity, and answers with the number of pilots that would find ready work. If that is all that the site could lend, the factory starts
+them at once. Otherwise it starts those that are wanted in two cycles running, since the pilots that are there take a short burst first.
+
+A factory offers the tags, memory, disk and time that its recent pilots have really had, within `site.yaml`. If jobs wait that need more and the file allows it,
+it tries one pilot after 16 cycles with no new one, and then at doubling intervals up to 256 cycles. Until a pilot joins it offers either processor, unless `pilot.tags`
+has `arch=`. It forgets all that when it restarts. Once its newest pilot has the host of another of its last eight, the next is expected to be like one of those. A job that has failed on all their hosts, or whose owner they do not serve (`--fallback-user`), has another pilot tried after 32 cycles. So that the first job with `--image` or a CVMFS repository has a pilot started, list `apptainer` or `cvmfs=REPO` under `pilot.tags` too.
+
+| Matter | Rule |
+|---|---|
+| `max_pilots`, `max_cores` | Count every pilot that is listed in any state, holds a lease, or was asked for and may yet turn up. A pilot is written to `dir` before it is asked for. Nothing starts while listing fails, or if a limit or the budget is 0. |
+| `budget` | A pilot's whole `time`, plus 10 minutes, is set aside before it is asked for, and the rest is returned when it ends. Disks are not counted, and traffic only with `egress_per_gb`. Deleting `dir` forgets what was spent. |
+| Idle and orphaned pilots | A pilot ends itself after `pilot.idle` (four cycles) with no work, with or without the factory and the grid. Waiting pilots that are unwanted for as long are withdrawn. |
+| Partly idle pilots | A pilot that has had cores to spare, and no new job, for `pilot.idle` is dismissed if all its jobs have saved and fit on the region's other pilots. They save again, move, and lose no try. A job moves at most three times, and a pilot with under a tenth of a typical job's time to go is left alone. So is one with a job that cannot save. |
+| Failures | A refused submission, a pilot that ends before it joins, or one that runs for `join_within` without joining pauses the site for 1, 2, 4 and up to 32 cycles. From the second failure it tries one pilot at a time, and `tess grid` shows the cause. `dir/last-failure.log` has that pilot's output. A pilot that misses the grid while the factory cannot reach it either is no failure. |
+| Pilots that never start | Whatever the reason, a site has a problem once no pilot runs and one has waited for `start_within` (6 h). The pilot keeps its place in the queue. `tess grid --check` fails on a site's problem, and `tess why` quotes it for each job that would fit there. |
+| `pilot.time` | Counts from the start of the pilot's script, so `pilot.setup` uses some of it. |
+| Outages of the grid | No pilot is started. Those that run work on, and hold their results for up to four hours. |
+| Restarts | A new factory finds its pilots by name. They keep their cores and time, whatever `site.yaml` now says. Two factories at one site need different `name`s if they have the same back end. |
+
+A pilot killed without notice keeps its place under the limits until its lease runs out. The site's token is fixed at start, and
+must reach at least one of the matchmakers that it names.
+
+### Gateways
+
+The gateway connects only to the matchmakers, the stores, the caches and its region's relays. TLS runs from the pilot to the server,
+so the gateway sees no token or data. It follows the matchmakers when they move, and keeps the servers' addresses in `~/.cache/tess` (or under
+`XDG_CACHE_HOME`) for a restart during an outage.

@@ -13,3 +13,19 @@ So the session runs in the sandbox, untraced, since a process has only one trace
 **Python.** A map is a zip application, so its worker starts `pdb` itself, from the hook that prints its traceback. Other programs run under `python -m pdb -c continue`.
 
 A program that stays up is run once with its arguments filled in. With the real pipes, starting it a second time in the shell would look like the end of the step.
+
+## The exact rules in release 0.7
+
+`--failed-step` repeats the run of the program that last failed, with the same input, slice, entries and seed. If the job's merge failed, all its steps run first.
+A job that has never failed is refused.
+
+### Shells and debuggers
+
+These go to the failed step even without `--failed-step`, or to the first step of a job that has never failed. For a merge they start once it has failed again.
+They run inside the job's sandbox and image, so the debugger must be there, and they lift the limits on time and memory. They read your terminal, or commands that you pipe in.
+If the session of a step ends with `exit 0`, every file that it made or changed is kept.
+
+### Limits
+
+- The step starts afresh. It has no checkpoint, and a program that stays up has none of the state that earlier steps left in it.
+- With a shell or a debugger, such a program is run as without `--stay-up`. `tess.steps()` allows for that; a program that reads `$TESS_STEP` itself gets no step.

@@ -30,3 +30,9 @@ Not built: a request for many objects at once. It would take the round trips awa
 
 A second `get` asks for each job's manifest again and hashes the files that are there, so it makes as many requests as the
 first. Trusting a local record instead would miss a file that was edited or cut short since.
+
+## The exact rules in release 0.7
+
+`tess get TASK DIR` fetches and verifies each committed job's outputs into `DIR/JOB/`. It exits 1 on an incomplete task unless
+`--partial`; so it does, after fetching the rest, if some outputs have been removed or lost. Run it again to resume: a file gets its name only when it is whole, and files that are already right are not fetched.
+A folder that holds another task is refused. So is one in which files of a job's earlier result would stay, if the job has committed again since a restore. `--glob G`, which may repeat, fetches only the files whose name, last element or folder fits.

@@ -26,3 +26,18 @@ format. A 0.6 pilot lends none, so no such job fits it.
 **Tested with** fake devices and a fake `nvidia-smi`, on a running grid, with real Apptainer.
 It then ran once on a real H200 with driver 580. A CUDA 13 kernel gave the right sum in each of three isolated, traced jobs, which took 0.36 to 0.41 s against 0.49 s for a first run outside.
 A job without `--gpus` found no device, though it set CUDA's variables. Several real devices, and a real one in an image, have not been tried.
+
+## The exact rules in release 0.7
+
+A job gets so many whole NVIDIA devices to itself, on a pilot that lends them. A task file and Python say `gpus`.
+Its `/dev` has only those, and CUDA numbers them from 0. `CUDA_VISIBLE_DEVICES` has their UUIDs, whatever the task sets, and `TESS_GPUS` their count.
+An isolated job that asked for none sees none. To choose a model, `--require` a tag that the site gives it.
+
+The machine's driver comes last on `LD_LIBRARY_PATH`, in an image too, and its `nvidia-smi` is in `/job-gpu/bin`. Bring the CUDA runtime in your image or software.
+A program that stays up is not kept for the next job or piece. `--gpus` is refused until every matchmaker runs release 0.7.
+
+A pilot lends no GPU by default. With `--gpus auto` it lends those that `CUDA_VISIBLE_DEVICES` names, by UUID or by their numbers in `nvidia-smi`, and none if that is unset.
+`--gpus N` lends the first N of them, and refuses to start with fewer. `tess run-local` takes a job's devices from the same variable.
+Each goes to one job at a time, and other jobs still use the cores.
+
+The pilot needs isolation, `nvidia-smi` on `PATH`, and `libcuda.so.1` on `LD_LIBRARY_PATH` or known to `ldconfig`. `TESS_GPU_DEV` names the folder of the device files, if that is not `/dev`.

@@ -39,3 +39,23 @@ Stores of the first release say nothing of their surveys. While one is in the gr
 ## Result
 
 The same steps: the check passes 5.1 s after the first store returns empty, and all 6,000 outputs are there after the second. With all three emptied at once it names the task and its jobs.
+
+## The exact rules in release 0.7
+
+`tess grid` shows regions, sites and servers. `tess grid --check` exits 1, with reasons, if the quorum has no margin, a matchmaker
+does not vote, an output is lost or not known to have its copies, its copies are at one site though there is another, a store's disk fails or hangs, nothing commits though jobs are due to, a store is 90% full and the others lack room, a site is failing, a site has pilots and its region has no cache or no relay that is staying, a certificate expires within two
+weeks, or a server reports trouble or is down with none to take its place. It only warns if the stores could not absorb the loss of one, or users are held for room. It has the stores read their copies. Prometheus has an alert for each problem.
+
+### Changing servers
+
+| To | Do |
+|---|---|
+| Restart or upgrade | One server at a time, waiting for `tess grid --check` to pass in between: matchmakers, stores, origins, caches and relays, then factories and pilots. Running jobs go on. Read the changelog first. `tess version` prints a binary's release, and `tess grid` each server's and site's. |
+| Add | Issue a token and start it. |
+| Move | Start it with its folder at the new address. |
+| Bring back an old folder | Stop its successor, issue a new token of its name, and start it with that and the old folder. At the successor's address, the successor's token will do too. A matchmaker needs an empty folder. |
+| Replace a store's disk that still works | Wait for `tess grid --check --deep` to pass, then go on as for a lost one. Retiring it is safer, since it never leaves an output with one copy. |
+| Replace a lost disk or machine | Start it with an empty folder and its token, or a new token of the same name. After a key is retired, only a new one will do. A replaced folder comes back only with a new token while its successor is stopped, or at its successor's address. |
+| Retire | `tess admin node drain NAME`, wait for `tess grid --check` to pass, then `tess admin node remove NAME`. `node resume` undoes a drain. A cache or store first hands over its jobs' saves. A store must leave two others. One that is down can be removed once they have repaired its outputs, which begins after two leases. A draining matchmaker gives up the lead, and votes until it is removed. |
+
+Pilots of a site that `grid.yaml` no longer lists finish their jobs and get no more. Those of a site that has moved to another region finish and leave.

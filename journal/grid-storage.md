@@ -56,3 +56,32 @@ Its source shows that this count has a file once for each dataset of a container
 Against the mock, on a machine at a load of about 60 on 32 cores, `dataset add` took 0.06 s for 10 files, 1.1 s for 30,000 and 10.9 s for 300,000. One run each.
 
 The mocks follow Rucio's server at 689a1f4df, dCache's `StageResources`, and the tape clients of XRootD and gfal2.
+
+## The exact rules in release 0.7
+
+Each file can be renewed in place, and credentials are looked for nowhere else. An origin refuses a bad file at start. If a credential lapses later, jobs wait, and `tess grid --check` gives the cause.
+An OAuth token is renewed at half of its life, so the provider may be down for the rest.
+A token follows a redirect to another host only over https, and only to an unsigned URL with the same file name.
+
+XRootD's own protocol takes certificates only through `gsi`, which tess lacks. So with a certificate alone, XRootD's files can be named or taken from Rucio, but its folders cannot be added, and jobs wait for a file that is missing.
+
+### Tape
+
+If the server announces the WLCG Tape REST API at `/.well-known/wlcg-tape-rest-api`, the origin asks where each file is before it reads it.
+It gathers those on tape for up to 30 s, recalls them in one request, and sends each as it arrives. `tess why` names the wait, and `tess_origin_recalling_files` counts the files.
+`tess grid --check` only warns of a grid that waits for tape, until a recall has taken a day.
+
+About 1,000 of one user's files are recalled at a time, so a larger dataset takes several rounds. Recalls are never cancelled, and files stay on disk for the site's default time.
+If the API fails, `tess grid --check` says so, and files are asked for as if they were on disk. An S3 object in an archival class is never restored: jobs wait, and the check names it.
+
+### Rucio
+
+| Further key | Meaning | Default |
+|---|---|---|
+| `auth_url` | Where a certificate logs in | `url` |
+| `vo` | For a server that has several | None |
+| `prefix` | The part of a replica's path that leads to the archive's root | The path in `--archive`'s URL |
+| `cert`, `oauth` or `credentials`; `ca` | As above | The archive's `cert` and `ca` |
+
+`tess dataset add` takes one or more datasets, containers or files, with at most 2M files together. It keeps Rucio's sizes and adler32s, and takes an open dataset as it is then.
+It is refused unless the list agrees with Rucio's own count, and every file has an available replica at an origin that answers. Caches try replicas on disk before those on tape.

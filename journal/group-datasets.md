@@ -28,3 +28,8 @@ My first plan had the leader choose the base under a lock. A request that is rep
 Only the tasks' direct inputs are compared. Two tasks over two different skims of the same events pass.
 
 Members of several tasks are named `TASK.JOB/NAME`. The old order, by the place of the first slash, would have put `61.0` before `53.10`. It now compares the task first, which no name in an old log has.
+
+## The exact rules in release 0.7
+
+A new version has the group and the `--with` readers of the one before. `share` covers the versions that you or your groups own, or just `NAME@VERSION`.
+The outputs of several tasks are named `TASK.JOB/NAME`, and keep their samples and labels. Colleagues may extend a dataset at the same time.

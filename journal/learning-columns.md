@@ -57,3 +57,18 @@ In virtual time at `--scale 1`, seeds 1 and 2, it took 1.13 against 1.06.
 In two of those three replays, a fifth to a third more bytes entered regions than in the model. In the one that was looked into, the excess was about what regions copied from each other. Why they did is not known.
 
 Not tried: starting from what the same user's last task read. It would help small tasks most, but a guess that only grows would have to shrink.
+
+## The exact rules in release 0.7
+
+Without `--stream` your program has not agreed to wait for its input. So a run whose reads are held up for 0.5 s in all is not kept.
+Every attempt after a job's first then gets whole copies, as do the pieces cut from it. If your program has no deadline of its own, add `--stream=file` to spare it that.
+
+`--columns` may repeat, and its names may take up to 64 KiB. A name that a file lacks is passed over, since triggers come and go.
+The file's header, its list of keys, its classes and the tree's own record are always staged.
+
+Pilots watch which bytes the first jobs of a task read, and then one job in 64, and name the branches that those belong to. A job
+tells when it ends, or once it has reached a second cluster of entries and its columns have stopped changing. Until then, the task's jobs fetch as they read, and only as many start as the link can feed.
+So name the columns of a task that has only a few jobs.
+
+What is learnt only grows, so a task over data and simulation ends with the columns of both. A branch that is read in fewer than half of its baskets is
+not learnt. If ROOT reads the first basket of every branch, as `TTree::Draw` does, that is learnt too. A new leader learns again.

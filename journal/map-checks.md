@@ -115,3 +115,40 @@ numba 0.68 over awkward 2.9's arrays fails with an LLVM error at home and on 0.6
 
 After that trial's fixes the 313 cases ran again on a grid, in the first two shapes. 261 and 262 were right, 51 and 50 were refused, and none was silently wrong or lost.
 The last one draws unseeded numbers, and came with the warning that it is unchecked.
+
+## The exact rules in release 0.7
+
+### What a job has
+
+| | In a job |
+|---|---|
+| Your code | The functions are sent by [cloudpickle](https://github.com/cloudpipe/cloudpickle), with your own modules, which the job imports again. ROOT, what pip or conda installed, and what lies under `/cvmfs` must be in its software or on its path. |
+| Values | The globals that the code names are as they were when you called `map`, so a cut that you changed, or a table that was read at import, is the same there. If it names a module itself, as in `cuts.PT`, all of that module's numbers and texts are sent. A `functools.cache` starts empty. |
+| What cannot be pickled | If your module's import makes it, as it may a `TFile`, a `TF1` of C++, a RooFit model, an `.npz` or a thread pool, the job uses its own import's. Otherwise it is refused by name: make it in `setup`. ROOT's histograms, graphs, splines, formulas, vectors and workspaces are sent. |
+| Files | What you sent is at your own paths, with the links that lead there, and under its last name in the working folder. That folder and `~` are yours, and what a job writes there stays in the job. If its machine shows your real folder, it works in a twin under `/tess`. Without isolation there are only the last names. |
+| Packages' settings | What your modules' imports and `setup` make. numpy's `seterr`, `decimal`'s context, `vector.register_awkward()`, and ROOT's defaults for `TH1`, the minimizer and the integrators are also as in your session. The job fails if an import plainly gives a package another value than yours did, or stops before it does. |
+| Variables | Those in `env=`, and those that your modules' imports set or put into C++. |
+| Random numbers | A generator with a seed starts from your state in every job, so seed from the event instead. One with none, like those of `random` and `numpy.random` themselves, is seeded anew. One of which your code does not show which it is, is refused, but a script's `default_rng(seed)` whose seed may have been `None` is seeded anew, with a warning. |
+| Sets | One that is sent keeps your order, unless you give `key=`. Any other set of texts has one order in all jobs, but not yours: loop over `sorted(names)`. |
+
+### How a result is checked
+
+`result()` raises `tess.TaskFailed`, with the remedy, in two cases.
+
+**A job lacked a file that you have.** Pilots record each name that a job looks for in vain, and each folder that it lists, in any code and even inside `try`.
+Names that packages try by themselves, such as hidden files and those under `/usr`, count only if your code spells them out. A file that only an import reads counts only if it decides more than the module's values.
+
+**The function computes something else here.** `map` leaves a fork of your session waiting. Jobs send home the events and the answers of a few ranges: a short one, and each in which your code took a new path.
+The fork repeats those, and compares the answers and the numbers in your functions' variables. Floating-point numbers may differ by 1 in 100,000. If the job had another processor, its answer may differ by 1%,
+provided that a fresh process on your machine gives your answer. What the fork prints or writes to files is thrown away, but what it sends over the network is sent.
+
+This is a check of samples. It misses a difference that only rare events show, if those take no path of their own and no variable holds it. In Python 3.11, new paths are noticed only in each process's first 600,000 calls and instructions, which is a second or two.
+
+Where it cannot tell, `result()` returns the result with a `tess.Unchecked` warning that says why:
+
+- It is called in another session than `map` was, or after 256 later maps that are still unread. Files are still checked.
+- The function gives another answer each time, as with a generator that has no seed. The shared ones of `random` and `numpy.random` are checked.
+- The difference may come from the machine or the time: it is only in texts and keys, as a host's name is, or only in a variable, and a fresh process on your machine does not give the job's value either.
+- It cannot run here, say for lack of a package, or a sent file has changed since. The fork needs Linux 5.12 with user namespaces.
+- It opens `chunk.url`, which only the job can read, or its `with_` has more than 1 GiB. Smaller ones are fetched for the check.
+- A job's machine does not trace names, or its ranges came to more than 64 MiB.

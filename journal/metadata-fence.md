@@ -31,3 +31,15 @@ Under a timer of 1 kHz on a busy machine, an independent model tester saw that i
 The same tester found that only `/proc/self/fd/N/` led to a local socket. `/dev/fd`, `cwd`, the process's own number and a socket's own `O_PATH` file now do too.
 
 Every test uses mocks on loopback. The list of real addresses is only compared, and nothing has run on a cloud.
+
+## The exact rules in release 0.7
+
+An isolated job cannot connect to the metadata services of AWS, Google, Azure, OpenStack, Oracle or Alibaba, except for DNS, nor to a `--cloud-address`. It gets "Permission denied".
+`tess-sandbox` makes each of a job's connections for it, which needs Linux 5.6. On an older kernel the pilot warns, or with `--cloud` exits 1. This has been tested only against mocks.
+
+| Flag | Effect |
+|---|---|
+| `--bar 192.0.2.7` or `--bar 192.0.2.7:8080` | Bars that address too. A pilot that cannot do so exits 1. |
+| `--lend-metadata` | Lets jobs reach the metadata service, and so the machine's credentials. |
+
+TCP Fast Open is off for such jobs. io_uring cannot connect or send, and before Linux 7.0 is not available.

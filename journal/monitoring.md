@@ -39,3 +39,33 @@ What only the site's own system can judge, such as a partition, a ClassAd expres
 ## The container file
 
 A base image would need a registry, and would have to be kept patched. The binary is static, so the image holds nothing else. The price is that the authorities' certificates must be mounted, and that it cannot run jobs.
+
+## The exact rules in release 0.7
+
+| Metric, after `tess_` | Labels | Value |
+|---|---|---|
+| `queue_jobs` | `state` | Jobs that are `waiting`, `running`, `held`, or `blocked` on other jobs |
+| `queue_tasks` | | Tasks that have not ended |
+| `site_pilots`, `site_cores`, `site_busy_cores` | `site`, `region` | Pilots that have joined, the cores that they lend, and those that jobs have taken |
+| `site_problem`, `site_draining` | `site`, `region` | 1 while `tess grid` shows that |
+| `region_stalled_cores` | `region` | Busy cores whose jobs wait for input |
+| `region_link_bytes_per_second`, `region_link_capacity_bytes_per_second` | `region` | What the caches fetch, and the rate that the scheduler plans with, or 0 while that is unknown |
+| `grid_problems` | `check` | What `tess grid --check` reports |
+| `backup_timestamp_seconds` | | When the last backup was saved, or 0 |
+
+With `metrics: 127.0.0.1:7446`, a factory serves these for Prometheus over plain HTTP. Each starts with `tess_factory_`, and has the labels `site` and `factory`.
+
+| Metric | Value |
+|---|---|
+| `pilots`, `pilots_limit`, `pilots_wanted` | By `state`: pending, stuck, starting, joined or leaving. The most allowed. How many more have work. |
+| `problem`, `failures` | 1 while it has a problem. Failed tries since a pilot joined. |
+| `longest_wait_seconds`, `cycle_timestamp_seconds` | The age of the oldest pilot that has yet to join. When the last cycle ended. |
+| `budget` | By `part`: limit, spent or set_aside. |
+
+| Alert | Fires when |
+|---|---|
+| `TessBackupOld` | No backup has been saved for two days, or ever. One counts once `tess admin backup FILE` has written it and read it back; one made with `--dir` does not. The grid cannot know whether the file still exists. |
+| `TessFactorySilent` | A factory that was scraped in the last day has ended no cycle for 15 minutes. |
+
+Every server has `/healthz` on its port, over HTTPS. A store answers `/healthz/uploads` with 503 while its disk fails or no other store answers it. With `TESS_PROFILE=1` it also serves
+`/debug/pprof/`, to anyone.

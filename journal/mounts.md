@@ -52,3 +52,17 @@ Where jobs cannot be traced, the gap remains.
 ## Result
 
 The scripts of 2087, 2201 and 2205 pass with their layouts unchanged, and the pilots of 602 and 612 are refused.
+
+## The exact rules in release 0.7
+
+A mount is shown whole, and jobs see what changes in it as the host does. So the pilot refuses to start if a `--mount`, a `--cvmfs` folder or a system folder holds
+its `--dir`, its `@FILE` token or a `--hide`. If a link comes to lead there later, it builds no sandbox until that is put right.
+
+Jobs read anything else in a mount that the account can. So a pilot also refuses to start if its mounts hold the folder, token or `--hide` of a running pilot of the same account, or that one's mounts hold its own.
+It cannot see pilots on other machines or in containers: give all of an account's pilots the same `--dir`, or keep the others' out of every mount.
+The folder of a root pilot is closed to jobs, and may lie anywhere. `/etc/tess`, and a token or `--hide` directly in `/etc`, are left out of `/etc`.
+A factory gives its own folder and token to its pilots as `--hide`, which matters only on workers that have those paths.
+
+Three kinds of folder are shown with the entries that they had when the job's sandbox was built: `/etc` if something is left out of it, the one in which software needs a new path,
+and a `--mount` of a root pilot that `nobody` may not enter, as from `mktemp -d`. The last must be on the disk of `--dir` and have at most 1,000 entries; `chmod o+rx` has it shown whole.
+In those two, a traced job that looks for an entry which was added later runs again, and looking up names is a little slower.

@@ -66,3 +66,25 @@ All figures are from a shared 32-core machine. On a quiet one, six runs passed a
 So the first value is within 5 s unless the machine is overloaded, and `preview` adds nothing to that: it gives the later values, and the spread. A look takes under 0.1 s.
 The cost is 3 to 9% of this small task, and misses the aim. It is some twelve more calls, so I expect under 2% from about ten core-minutes on these slots, but have not measured that.
 What one pilot learns of a call's fixed cost could be shared among datasets, which would spare about half of them.
+
+## The exact rules in release 0.7
+
+`partial()` returns the reduction of the finished ranges, or `None`, and their share of the dataset's entries. `partials()` does so for each of several datasets.
+No entry counts twice, whatever is killed, cut or raced. The share is below 1 until the value is the whole result, and only then is it checked.
+It raises `TaskFailed` once the task has failed. `reduce` runs in your session, so a task that you take up in another needs `partial(reduce=...)`, unless it has the default.
+
+Both read the jobs' saves, so your machine must reach the regions' caches; a warning says if it cannot. Each call fetches only what is new.
+In a task of over 64 files, one that no job has opened is taken to have as many entries for each byte as the rest of its dataset. In a smaller one, so is any that cannot be counted within a second.
+
+`tess.map`, or `--preview` with `--entries`, makes the first look come early:
+
+- Ranges last a second at first, and then a third of the time so far. They are longer if a step is dear to start, its outputs are large, or the task has `--skip-failed`.
+- Of the jobs whose data is warm, each dataset's first goes first, and then others at even distances.
+- A long job leaves its slot after its first ranges, to another dataset or a distant part of its own.
+
+That is no random sample, and no other job is stopped to make room. `preview=False` turns it off.
+
+`sample`, or `--sample 1%` with `--entries`, runs that share of every file, in up to ten stretches at even distances, and in one if the task has 32 files or more. The same files always give the same entries.
+`result()`, `wait` and `get` say that it is a sample. Its manifest, and those of later tasks, have `"sampled": true`, and are not `complete`. The share in `partial()` ends at 0.01.
+
+A sample leaves out each file's entry 0, so a program that copies sums of weights only there copies none. Each stretch reads whole baskets, and cold columns are staged whole, so a sample saves more computing than reading.

@@ -58,3 +58,11 @@ If no cache or store has a part, its steps run again at no cost in tries, and th
 If the leader hears such a server, the merge moves to another machine after 5 minutes instead, up to three times.
 
 Parts may take an eighth of a cache's `--size`, apart from saves, and `tess_part_bytes` is what each holds. They go when their job commits, or expire as saves do. When that room is full, those older than 10 hours are handed to the stores.
+
+`--merge` runs once for each output name, in a clean directory with the sent files, even if the job had only one step. Parts whose paths would not fit on a command line
+(about 2 MB) get short names with the same extension, which is enough for about 65,000. A job in which every step writes one name, and that merges, may have at most 50,000 steps.
+`--keep-steps` keeps step K's outputs in `step-K/`.
+
+A failure names its step, counted from 1, with its file and slice: `step 3 of 4 (run7/delta.root, slice 0)`.
+
+Keep a step's outputs to what a site's network moves in 7 s, or the next step waits for them to be saved. A job that resumes loads those of all its finished steps.

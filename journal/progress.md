@@ -35,3 +35,15 @@ Leaving those out of the pace, and short pieces out of the mean, gave 150 s twic
 | `tess status` of the million | 22 to 43 ms | 24 to 27 ms |
 
 Nothing is kept for each job, and I did not find what the 3 to 6 MB are. Both builds had the pilot's timing of steps, and neither had the spread of early steps.
+
+## The exact rules in release 0.7
+
+| In `status --json` | Meaning |
+|---|---|
+| `progress` | From 0 to 1, by finished steps. With `--entries` each file weighs as its size. It is 1 only when the task is done. |
+| `eta_s` | Seconds left, if the task keeps its slots and each running piece its pace. Merging is not counted. It is `null` while nothing runs, or once most pieces are overdue. |
+| `steps_done`, `steps`, `entries_done`, `per_s` | The counts, and the present rate. |
+| `retrying` | At least so many unfinished jobs have used a try. `tess why` has the causes. |
+
+Jobs of one step show no pace, so they have no `eta_s` until one commits, unless you give `--estimate`. For a task of over 128 jobs the figures are estimated from about a hundred.
+They may lag by a few percent of the task's run time, and by up to 40 s.

@@ -31,3 +31,20 @@ The runner is a map for each sample, with no columns: its function opens the fil
 The price is that no range can be repeated at home. Building NanoEvents from named columns would allow that, and was not built.
 
 The tests ran with law 0.1.20, and with a checkout of coffea 2026.12, whose own `Runner` gave the same histograms.
+
+## The exact rules in release 0.7
+
+### The executor
+
+Each call is a job. Calls that follow each other within 0.1 s share a task, up to 1,000 calls or 32 MiB of them.
+The function and its arguments are sent as `tess.map` sends them, with the values that they have at `submit`.
+The executor takes `software`, `python` and `setup`, and the options that say what a job needs, such as `send`, `env`, `cores` and `time`.
+`grid.submit_on(fn, "run2026/a.root")` calls `fn` with a local path for each of those files of the grid, and runs where they are.
+
+A future raises what its function raised, with the job's traceback as the cause. It raises `tess.TaskFailed` if the job crashed three times, or looked in vain for a file that you have.
+It can be cancelled until its result has come, and it waits while the grid cannot be reached.
+
+### law
+
+A job shares no disk with you, so a branch's local inputs go with it and its local outputs come back, up to 1 GiB each way. That needs a machine that isolates its jobs.
+Branches of such workflows that it requires run on the grid too, and `tess_files` exists only in a job. Only declared targets travel. A branch whose data or targets come out differently in its job fails, and says how.

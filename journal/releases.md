@@ -33,3 +33,24 @@ At first a relay read its copy only once a lease. After the copy was damaged, fo
 - Running pilots are not replaced. Draining the site does that, and loses no work.
 - `remove` frees nothing on the stores, which delete only on the queue's tombstones. Fifty releases for two processors take under 9 GB, with their second copies.
 - A factory offers both processors until a pilot has joined, whichever its release has.
+
+## The exact rules in release 0.7
+
+Each pilot's script then fetches the build for its processor from one of the region's relays, and runs it only if its SHA-256 is the one
+that the script carries. Workers need `sh`, `curl` 7.49 or later, `gzip` and the usual file tools, such as `sha256sum`. The fetch comes after `pilot.setup`, counts
+against `pilot.time`, and goes through `pilot.proxy` or `HTTPS_PROXY`. To exempt it from the latter, list `relay.tess` in `NO_PROXY`.
+
+Upgrade the servers first. A release's name is yours to choose. It can gain a processor, but its builds never change.
+
+A factory follows within a cycle, and replaces the pilots that still wait in the site's queue. Running pilots keep their build until they end. To
+replace those sooner, drain the site and resume it once they have left. A release whose pilots cannot start loses no job: the site pauses, and `tess grid --check` gives the cause.
+
+### Where builds are kept
+
+| Where | Until |
+|---|---|
+| On the stores, gzipped, about 45 MB each | For good, even after `remove`. If all copies are lost, add the same file again. A grid lists at most 32 releases. |
+| In each relay's folder, under `builds` | It has gone unused for a week, and another is fetched. A relay replaces a damaged copy, and serves a whole one even while it is cut off. |
+| On each worker, in `tess-builds-UID` under `TMPDIR` or `/tmp` | Likewise. Pilots of one account share the copy. That folder must allow programs to run; `pilot.setup` can export another `TMPDIR`. |
+
+The script carries a token that can only fetch builds, and that is revoked with the site's own. Whoever has an admin's token chooses the program that such sites run,

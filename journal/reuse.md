@@ -80,3 +80,27 @@ A first figure of 49 s came from the benchmark's own 8 MB of block cache.
 A handout goes on from the saves of all that its relay's ledger names. If that ledger is lost, the leader hears only of the last, and the earlier tokens could be revoked with no effect on reuse.
 An independent model tester found this by reading; it was not reproduced on a grid. A job that can save and has had a handout is now not reused, which costs one more run of it.
 Having each save name its makers would be exact, but needs a new format for a rare gain.
+
+## The exact rules in release 0.7
+
+Ask for it **on the first run too**, so that each step's outputs are kept. Of your last 200 tasks that did not ask, only jobs that are the same altogether, number included, and have no software or image, are reused.
+
+A job is told its number only if it has no inputs, or if the command, `--env` or a sent file names `TESS_JOB` or `TESS_STEP`. It is told its task's only if a sent file names `TESS_TASK`, and then it reuses nothing.
+Otherwise those variables are `withheld:--reuse`. Software, images and compressed files are not searched.
+
+`--reuse` is refused with `{seed}`, `--cvmfs`, or `TESS_TASK` in the command, and past 1M inputs. In a map, `chunk.seed` raises. A function that takes `chunk` is told which task made its input, so it reuses nothing over a new task's outputs.
+
+### Whose steps
+
+A task reuses another only if its owner, and every group that will see it, may see that one. Give `--private` to build on a colleague who is in only some of your groups.
+A colleague's sent files must also have the same dates as yours.
+
+Nothing is reused that was made, at any remove, with a site's token that has since been revoked. What `--only-user` pilots made serves only that user. Jobs from before release 0.7 are not reused.
+Nor is a job with steps, saves or a merge that a cut-off region started, since not all its makers may be known.
+
+### Room and removal
+
+A merged job stores its steps' outputs beside its own, unseen. They count against your quota, and go when the job is removed or expires. They are not kept with `--drop-copies`, or if they would take the job past `max_output`.
+
+Each task has its own copy, which its jobs fetch and store again. So you can remove the first once the second is done. tess looks for steps at submission, or for `--input-task` when the task starts.
+A step is run after all if it has been removed since, if the stores are away for a lease, or if its log was cut. A retry looks only where its task did.

@@ -359,3 +359,43 @@ Until a program takes the signal, for up to 30 s, it counts as starting: it is s
 | is killed by its `--save-signal` | As if it had ended without saving. |
 | exits 85 unasked, with `PATH` missing or unchanged | The attempt fails. |
 | rewrites `PATH` in place on its `--save-signal` | No save is taken: it might be torn. |
+
+### What a program must do
+
+Give `--checkpoint PATH`, a file or folder. When the program gets `SIGTERM`, have it write its state there and exit 85; when it starts, have it read `PATH` if that exists.
+Each start is in a clean directory with the sent files and the last saved `PATH`, so **everything that must survive goes in `PATH`**, partial outputs included.
+`PATH` comes back as it was left, with its empty folders, links, modes and dates, and with what its links lead to in the working directory.
+A pipe, a socket or a link to something outside that directory fails the attempt.
+
+- **Save within 19 s** of the signal (a sixteenth of `--save-every`), or lengthen `--save-every`. A program is paused while its save is overdue at the caches, and starts again from that save if this lasts a second. One that is still working at the interval's end after a notice is killed.
+- **Set up the handler within 30 s** of starting. `sigwait` and `signalfd` do as well.
+- **Always exit 85 after `SIGTERM`.** After any other exit, even 0, nothing since the last save is kept. A program that keeps doing that fails.
+- **With `--save-signal`, rename.** A file that is rewritten in place is not saved.
+
+With `--save-signal`, `PATH` must be one file. The logs are saved a moment after the rename, so a resumed job's log may repeat lines,
+and lacks any that were then still in a buffer of the program's or of a filter's. With exit 85 they match exactly.
+`tess logs` and `tess get` say when logs go on from such a save, and the manifest marks them. Write results to a file.
+
+A program without `--checkpoint` gets no signal on notice. It may still finish, and is killed shortly before the machine goes.
+
+### Leaving
+
+Every reason to go becomes one event: leave by time T.
+
+| Reason | T |
+|---|---|
+| `SIGTERM` | `--notice` (30 s) from now |
+| `SIGINT` | 2 s from now |
+| `--lifetime`, or `SLURM_JOB_END_TIME` | That time. Notice is given `--notice` before it, and the matchmaker binds only jobs that can finish or save by then. Without `--time` that goes by the job's estimate or its task's finished jobs, and a pilot with at least half the time of the longest-lived one takes any job. |
+| `--cloud aws` | The time in IMDSv2's `spot/instance-action`, or 2 s from now for a hibernation |
+| `--cloud gcp` | 29 s after `instance/preempted` turns true |
+| `--cloud azure` | `NotBefore` of this machine's earliest `Preempt`, `Terminate`, `Reboot` or `Redeploy` event, once that is under 2 minutes away |
+| No work for `--idle-exit` (10 min) | At once. The first wait is longer by the time that the pilot took to join, up to a lease. |
+| A factory's pilot is dismissed | Once its jobs have moved |
+
+Cloud watchers are off unless named, and `--cloud-address` replaces the vendor's address. They have been tested only against mocks.
+
+From the notice on, the pilot takes no work. Jobs that wait for data are handed back at once. A `--checkpoint` program gets its save signal, and
+is handed back as soon as its save is on the caches. Steps get no signal, and those that have finished are saved. Others may run for half of the notice, or until 5 s before T if that is
+longer. None of this costs a try. A batch system may signal all the pilot's processes at once, as Slurm does. That signal is kept from the programs.
+A `--checkpoint` program gets one `SIGTERM` from the pilot instead, and its save is kept. Any other run ends there. The pilot exits 0 when it has nothing left, at T at the latest.

@@ -69,3 +69,28 @@ Seconds for `tess submit`, three times each in turn, on a busy machine:
 | with `{seed}` | | 0.70 to 0.96 |
 
 So each job of a plain task costs about 0.2 µs more, to look for the new placeholders. Friends need both files' entries in the catalogue, which a split otherwise never reads.
+
+## The exact rules in release 0.7
+
+`--meta K=V` is kept with that version of the dataset, up to 8 KiB; a new version starts with none. It follows the sample through `--input-task`, merges and datasets made of outputs,
+and is in `tess jobs --json`, manifests and `$TESS_INPUTS_FILE`. A job over several samples keeps the keys on which they agree. A task is refused if any job lacks a key that it uses.
+
+A label named `seed` or `meta.K` comes first, and `--text seed` leaves the braces alone.
+
+With `--with`, `{NAME}` is the path of a whole, read-only copy, even under `--stream`. Several files, up to 1,000, give one argument each, and keep their folders. `--merge` does not get them.
+
+Second inputs are staged, cached and checked like any other, and their room is added to `--disk`. A name that is also a label's is refused.
+
+### Friends
+
+With `--friend`, `{NAME}` is the one file that pairs with `{input}`, in the same form. Beside `{inputs}` it is a list in the same order.
+
+| The friends are | An input pairs with |
+|---|---|
+| A task's outputs, or a dataset of those | The one that was made from it, by a job with that one input, or by a step under `--keep-steps`. Failing that, the one that the same job made beside it. Labels that both jobs have must agree. What a sample or a job with skipped steps made is not its input's friend. |
+| Files of the archive, or uploads | The one of its name, in folders of the same names as far as those tell the friends apart: `nn/ttbar/a.root` for `mc/ttbar/a.root`. An ending that all friends have, as in `a_scores.npy`, is allowed. One whose folders or name fit another file that the grid knows better is refused. |
+
+A friend that is missing, ambiguous or wanted by two inputs refuses the task, by name. If the task has had to wait, its jobs fail instead, and `tess retry` looks again. A dataset must not be removed during that wait.
+
+Before a step runs, the pilot compares the entries of the `--entries` tree, or of `Events`, in both files. A file's only tree stands in for one that it lacks. A difference fails the step.
+Files that are not ROOT's are not compared, and nothing compares the order of the events.

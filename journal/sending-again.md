@@ -45,3 +45,31 @@ The link is absolute, since its two ends may arrive under any names. Links to fi
 
 With `--stay-up` the check followed placeholders through a script's variables, to accept `S={slice}; ./loop $S`. The manual had always said that a variable is refused. Now it is, and 70 lines went.
 Only new submissions are checked, so stored tasks and their retries run as before.
+
+## The exact rules in release 0.7
+
+| Command | Does |
+|---|---|
+| `retry TASK\|JOB...` | Runs failed jobs again as a linked task, under the same numbers, which `status`, `wait` and `get` follow. It takes new needs, and new files. Those reach jobs that are held or wait for another task too. Held ones run at once if the task was held for failing, and otherwise stay held. `--cancelled` runs cancelled jobs too. |
+| `rm TASK\|JOB...` | Removes what has ended, with its outputs, for good. Without `--force` it takes no file from a dataset that is made of them, and none that has yet to be delivered. |
+
+`retry --send PATH` and `merge --send PATH` lay a file or folder over those that the task has, and say what each replaces.
+A task records the full local path of each file that it was sent, which all who may read its files can see. So a path replaces everything that came from it,
+under whatever names, wherever you run the command. What a link in it leads to is sent again too.
+
+| The task was sent | `--send` | Result |
+|---|---|---|
+| `ana/lib` | `ana/lib/cuts.txt` | Replaces `lib/cuts.txt` |
+| `lib` | `lib/new.py` | Is new, as `lib/new.py` |
+| `lib` | `.`, from inside `lib` | Replaces `lib/` |
+| `bin/fit`, which arrived as `fit` too | `bin/fit` | Replaces both |
+| Nothing of that name | `fixes/table.csv` | Is new, and arrives as in a submission |
+| `cuts.txt` | `fixes/cuts.txt` | Replaces `cuts.txt` |
+| `lib` | `fixes/cuts.txt` | Is refused, since it may be meant as `lib/cuts.txt` |
+
+A path that the task does not know goes under the one end of it that the task has. That serves a project that has moved, and tasks from before 0.7.0.
+It is refused if several ends fit, or if a copy of the old file would stay. `--send-as lib/cuts.txt=fixes/cuts.txt` then gives the name outright.
+
+Later retries keep the new files. Of two that overlap, the second is refused rather than drop the first one's.
+Merges that wait for the task get them too, except where a merge was sent its own. Another user's merge that was sent any files
+fails when it starts: submit it again, or give it the files with a retry of its own.

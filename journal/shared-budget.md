@@ -40,3 +40,17 @@ It gains about 0.1 where the data is not yet in place, and little on a third nig
 
 The model's prices are all equal, so the weight of price against lateness is a guess that only unit tests exercise. A cloud is taken to have a machine wherever one is asked for, up to twice a site's cores.
 On real processes, two factories with the `commands` back end and a mock cloud kept within a budget while one of them and the leader were killed, and started pilots only in the region that held the data. No real cloud was tried.
+
+## The exact rules in release 0.7
+
+Their pilots together then have at most `max_cores` cores and cost at most `per_hour`, at each factory's `budget.pilot_hour`. Either limit may be left out. Each site's own limits and `budget` still hold, so set those to the most that the site should ever have.
+
+Each cycle a factory says what it holds, and the leader grants it a part of what is left. Pilots go first to the region that would take longest over the work whose inputs it already has, and count for less where they would wait for the site's link or the caches.
+If money is the scarcer limit, a region that needs a fifth longer is worth twice the price. The budget moves as pilots end, are reclaimed or fall idle, so a shorter `pilot.time` follows the plan more closely.
+
+| When | Then |
+|---|---|
+| The budget is lowered | Nothing starts until enough pilots have ended. None is stopped. |
+| The leader changes | Nothing starts until a factory of each site has been heard, or for about a lease and at least three cycles. |
+| A factory is silent for three cycles, or pilots were started by hand | Pilots of those sites that hold a lease count, at the highest price on offer. Those that have yet to join do not, and can take the total past the budget. |
+| A factory is of release 0.6, or has no price for a `per_hour` | It starts nothing, and `tess grid` says why. |

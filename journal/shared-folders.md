@@ -48,3 +48,8 @@ On a local disk nothing beats and nothing is renamed. A new pilot looks at 100 f
 ## What was not tried
 
 No real NFS or Lustre was at hand. The tests use `bindfs`, and locks that are dropped on purpose. The design assumes only that `mkdir`, `rmdir`, `rename` and `unlink` are decided by the server.
+
+## The exact rules in release 0.7
+
+One process at a time uses a server's or a factory's folder, even on a shared file system. If it was killed there, the same machine takes the folder over within 15 s.
+Another machine is refused, and is told which file to remove once you are sure that the first has ended.

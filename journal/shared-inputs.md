@@ -44,3 +44,14 @@ Time stalled on one warm 2 GB file over loopback, and the pilot's CPU. Three run
 The read-back closed the moment between writing a file and stamping it, in which something else could change it. A file made with `O_TMPFILE` has no name then, so there is no such moment.
 Four ranges gained nothing at first, which was a surprise. Writes to one file take turns, and presumably allocating blocks made each turn long. The limit is that one writer, at 2.5 GB/s; the
 median is 1.3 GB/s, about what a 10 Gb/s network brings.
+
+## The exact rules in release 0.7
+
+By default each input is fetched whole, and verified, before the step that needs it. The next input arrives while that step runs.
+Jobs on one machine share one copy of a file, which stays for a minute after the last of them.
+If an input, a save, software, an image or a sent file changes on the machine's disk, nothing made from it is kept, and the job runs again at no cost in tries.
+
+A job whose read gets nothing for ten leases (at least a minute), and for as long as its unsaved work took, gives up its slot, at no cost in tries.
+It waits in the queue until all its inputs are in a cache. If no cache can hold them, it starts again when there is a slot,
+and gives that up in the same way, after a quarter of its earlier waits if that is longer. After `max_wait` in all, or 32 times, it keeps the slot.
+A job whose sent files, software or image do not come gives up its slot in the same way, and tries another host, and after three at one site another site.

@@ -30,3 +30,29 @@ Reads that the region itself had to fetch are not counted, so a slow origin does
 
 On a real grid, three pilots in turn read twelve files, which crossed to the site once. Jobs then ran with the cache frozen, and killed. All read the right bytes, and the origin sent each file once.
 It has not been run behind a shaped site link.
+
+## The exact rules in release 0.7
+
+It listens on port 7447, for the site's pilots, and calls the matchmakers and the region's caches. It takes `--disk` as a region's cache does. Several at one site share the files out by size.
+Pilots find it by themselves, unless they or their relay are of release 0.6. Restart it if its site moves to another region.
+
+### What it can and cannot do
+
+It reads from the region as a job does, with that job's own capability, and holds no key that any server takes. So it cannot reach an origin or a store, reads only the files that the site's jobs are given, and takes no saves.
+It serves a capability only after the region has sent it one block with it, and asks again within a lease. That costs the site's link 16 KiB for each file, job and lease.
+
+Blocks are proved as they enter it and again by the reader, so P3 holds. Its misses go to the file's owner, so P4 holds too.
+It evicts the least recently used, and the planner does not know what it holds.
+
+### When it is passed by
+
+A reader goes on at the region's caches, from the byte that it had reached.
+
+| The site's cache | It is tried again |
+|---|---|
+| Is down, is full of files being read, or has a failing disk | After a sixteenth of a lease plus eight times as long as the request took, up to two leases more, once it answers a probe. |
+| Is silent, or cannot reach the region's caches, for a quarter of a lease or more | The same. |
+| Is far slower than the region's caches. The pilot finds that out by reading up to 1 MiB from them. | After 24 s, and twice as long each time that it is still slow. |
+| Is draining | When it is resumed. |
+
+`tess grid --check` warns of one that is down or has a failed disk, and still passes. Its metrics are a cache's, and `tess_cache_region_bytes_total` counts what it has fetched.

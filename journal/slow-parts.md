@@ -59,3 +59,39 @@ With every link slow, or every server starved, no cache stepped aside. Single ca
 
 A test of a slow cache still failed on a busy machine. A cache that had fetched nothing took its link for 16 KiB/s, so one sample that showed nothing used up its allowance for 17 minutes.
 It now takes an unknown link for 10 MiB/s. With all of these mechanisms and the regions' stocks, one replay of `night` 14004 at 500 slots took 1.56 times its bound, beside 1.62 without them, and moved 600 MB against 594.
+
+## The exact rules in release 0.7
+
+A warning needs one server, or over a fiftieth of the pilots that could use it. A cache that has stepped aside, or set a disk aside, fails the check.
+The leader exports `tess_grid_slow_server`, which has an alert. Replication covers a slow leader.
+
+### The rule
+
+Each caller judges for itself. A server is slow if all of these hold throughout a **window** of work:
+
+- It takes over 50 ms for each call and each MiB.
+- It does under a quarter as much in a busy second as half of its peers, and keeps each caller four times as long.
+- Those peers worked at the same time, and are no nearer. If none did, one is given a sample.
+
+So where all are busy, or the caller's own link is full, nobody is slow, and the last server is always used.
+
+A slow server rests for 8 windows, twice as long at each relapse, up to 256. Slow samples prolong that. It comes back early if its peers become nearly as slow. A store's disk also comes back on a quick probe, at most once a minute.
+
+| What is slow | Window | Who finds out | Then |
+|---|---|---|---|
+| A store | A twentieth of a lease, at least 1 s | Pilots, stores, caches and `tess get` | Uploads and second copies go to others. Reads go on at another copy. |
+| An origin | The same | Caches | Fetches go on at another origin that has the file. |
+| A site's or region's cache, to a reader | The same | The reader, on blocks that the cache held | The read goes on at another of the region's caches, which reads from the file's owner. |
+| A cache's way out | The same | Half of its peers, if each gets four times as much elsewhere as it sends to all | It steps aside, and its files change owner. |
+| A cache's way in | A quarter of a lease, at least 2 s | The cache, by samples that it and its peers take together | The same. |
+| A cache's disk | The same | The cache, beside its other disks and its peers' | The disk is set aside, and with the last one the cache. |
+| A store's disk | 2 s, of probes over 250 ms | The store | It gets no new objects. |
+| A relay | A sixth of a lease, at least 1 s, of reports that take over 250 ms | Pilots | They turn to another. |
+
+### Limits
+
+- A server under four times slower than its peers, or one that still gives each caller 20 MB/s, keeps its share.
+- An origin's slow archive counts against it only as each wait ends, so the first few are sat out.
+- A cache that is starved of CPU may go unnoticed while its peers are overloaded too.
+- An output of over 16 MiB that is streamed, and not written to a folder, stays with the store at which it began.
+- Lenders in other regions are chosen by the planner, and saves have a rule of their own.

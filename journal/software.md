@@ -71,3 +71,49 @@ is open-ended, and giving it up closes its connection.
 Not built: remembering a file's chunks by its times, as git does. A wrong guess there runs old code silently, and cutting in parallel was enough.
 FastCDC cut 200 MiB in 0.21 s of CPU against 0.39 s for restic's Rabin chunker; the latter stays, as the better-kept library. Carrying a small script inside the
 submission would save 3 more, at the price of bytes in the log and in every binding.
+
+## The exact rules in release 0.7
+
+### What a job sees of its software
+
+- The folder, read-only, at the path that it was built for: the one in its scripts' `#!` lines, or else where it was when
+  you added it. `--at PATH` names another. It hides whatever the machine has there. It cannot be under `/etc`, `/dev`, `/proc`,
+  `/sys` or `/job`, or be a system folder itself.
+- Its `bin` on `PATH` before the machine's folders, and `CONDA_PREFIX` or `VIRTUAL_ENV`.
+- A conda environment's variables: those of its packages and of `conda env config vars`, and what its `activate.d` scripts set. The scripts run once, on your machine, when you add it. `--env` wins over them.
+- Files' dates, links, and whether each is executable. Owners and other permissions are not kept.
+- Links into the machines' own folders, such as `/usr`, `/etc` and `/cvmfs`, and those that lead nowhere when you add it. Any other link out of
+  the folder is refused until you choose. `--links copy` puts its target in its place; what only its owner may read needs `--private` too.
+  `--links keep` leaves it for jobs to follow, as into a folder that the sites mount.
+
+Software, images, and sent files of over 256 KiB in all are cut into chunks of about half a MiB. The cuts follow the bytes, so an insertion
+changes one or two chunks. Only the chunks that you have not stored before are sent, compressed, in **packs**. An **index** lists each
+file's chunks, and itself carries up to 256 KiB of new ones, so an edit is one small upload.
+
+Whoever may read a task or software may read its whole packs. So, unless it is `--private`, it uses no pack that holds anything else: when you change or delete
+a file, the rest of its pack is sent again, into a pack of its own. Files of up to 256 KiB are packed apart from larger ones, and further edits of the same small file travel in the index.
+
+| | |
+|---|---|
+| Quota | A pack counts once, compressed, however many of your tasks and versions use it. |
+| Deletion | A pack goes when the last task or version that uses any of it is removed. One that nothing came to use goes after a day, so an interrupted upload carries on until then. |
+| Other users | Nothing is shared between users' uploads, and a hash gives no right to any bytes. What you sent with `--private` is stored again when you share it. |
+| Your machine | `~/.cache/tess` keeps the packs' tables and the stores' addresses, to save round trips. It may be deleted. |
+
+### On a machine
+
+Packs come through the region's caches, so each byte crosses a region's link once. A pilot unpacks a tree once for all its jobs, and
+checks every chunk. For a new version it fetches only the files that changed.
+
+A job runs only on a pilot that has room for its software, image and sent files beside its own disk: together they may take a quarter more
+than the pilot's `--disk`. `tess why` says so if none has.
+
+Programs may change sent files, so each job that runs at once has its own copy. After a step, the pilot removes what the program added and
+restores what it touched. The copy then serves that user's next step or job.
+
+### Images
+
+With `--image`, Apptainer runs the program inside the image, with the same directories and variables, which win over the
+image's `%environment`. The image's `PATH` stays, behind the software's, unless the task has `--env PATH`, and `--env OMP_NUM_THREADS=` leaves such a count to the image. The image is read-only. A machine fetches and unpacks it once. `--cvmfs REPO` adds `/cvmfs/REPO`,
+and `--software NAME` an environment. A site's own mounts are shown only where the image has nothing, so not in an image that is one file under `/cvmfs`.
+Refused are an image with an embedded overlay, and variables that Apptainer cannot set: `HOME`, `UID` and the like, and names with more than letters, digits and `_`.

@@ -49,3 +49,16 @@ interpreters that outlive their task.
 - uproot 5.7's `RNTuple.iterate` reads past `entry_stop` in its last chunk, which would have counted entries twice. The worker cuts an RNTuple's chunks itself.
 - One run had tess at up to twice the plain time, with half the slots idle. The cache was 1.3 times the data, and running jobs may pin only half of a cache.
 - In the same run the plain processes seemed slower than tess. Starting Dask had put `MALLOC_TRIM_THRESHOLD_=65536` in the benchmark's own environment, and they inherited it.
+
+## The exact rules in release 0.7
+
+The program is started with `{input}`, `{first}`, `{last}`, `{slice}`, `{seed}` and friends unfilled, and those loops fill them in its arguments. A command that has them in a variable, a redirection or a test, or goes on after `tess.stay`, is refused. Without `--stay-up`, or outside tess, they run once.
+
+| | |
+|---|---|
+| Outputs | Are taken out of the working directory after each step. Nothing else is cleaned. One that is still open for writing fails the attempt. |
+| Reads | With `--stream` it may read at any time, between steps too. |
+| State | A step's outputs must depend on that step alone: start each with empty histograms. |
+| The end | The program is killed once it has had no step for 5 s, or its slot is wanted. Code after the loop does not run. |
+| Exit 0 | Finishes the step that it has read. It is started again for the next, which suits a program that leaks. Any other exit fails the attempt. |
+| Other jobs | It may get steps of any job of its task with the same command, dataset, labels, environment and memory. So `TESS_JOB`, `TESS_PIECE` and `TESS_ATTEMPT` are not set; the loops above set `TESS_JOB` at each step. A command with `{job}` or `{inputs}` stays with one job. |

@@ -1,7 +1,7 @@
 # A region's stock, and reports that outlive the centre
 
 A region that was cut off was useful for 0 to 3% of the cut, since every start needed the leader's log. With the matchmakers down, pilots left after 60 leases and took the only receipts with them, so finished jobs ran again.
-[The manual](../docs/operators/cuts.md) describes what was built.
+[The rules below](#the-exact-rules-in-release-07) describe what was built.
 
 ## A stocked job waits, and is not a live attempt
 
@@ -81,3 +81,37 @@ Of seven faults put into the code it found five, and the other two once it also 
 
 `long-cuts` at `--scale 0.12 --data 0.3` has links of 72 kB/s, and does not recover from its cuts: the replay's proxy runs out of open files. The build before the stock fails in the same way.
 The likely cause is that handshakes queue for longer than their callers wait.
+
+## The exact rules in release 0.7
+
+| When | What happens |
+|---|---|
+| Beforehand | The leader logs a **stock** for each region: waiting jobs that have never run and whose inputs are there. It is for four hours, with at most 64 jobs a core. Each relay keeps it on disk, and reads its sent files and software into the caches. The jobs are scheduled as if there were no stock. |
+| No relay has heard a leader for 30 s | Relays start those jobs as **handouts**, with users in turn. They keep pilots' reports, of earlier attempts too, so a pilot may go. |
+| A job finishes | Its output goes to two stores. If none answer, it is **parked** on two of the region's caches, in the room for parts. If that is full, its pilot holds it. |
+| Elsewhere, meanwhile | The region's stock and running jobs wait for 5 minutes. After that they run elsewhere as slots would stand idle, or if they would end after all other work. After four hours they wait like any others. A small task's jobs wait only the 5 minutes. |
+| A leader answers | Each relay returns what it has seen before it passes on any request, and takes parked outputs to the stores. If no relay can for 6 minutes, those jobs run again. |
+
+### What commits
+
+Two relays, or one with an old disk, may hand out the same job. So each handout has a random name for its output and saves, and a random attempt number over a billion, which is its `TESS_ATTEMPT`.
+The leader enters it in the job's history once. Until then the job shows as queued, and `tess why` says that a region may be running it.
+
+| The handout | Result |
+|---|---|
+| Has receipts from two stores | It commits, and any other attempt stops. |
+| Is parked, or still runs | It becomes the job's live attempt, unless the job has been cut into pieces. One that runs also gives way to an attempt that is further on. |
+| Failed or was interrupted | It costs no try, and its logs are dropped. After an interruption the job goes on from its last save, during the cut too. |
+| Is of a job that has committed, or is cancelled, held or over its quota | It is stopped, and its output is deleted. A retry's jobs are new ones. |
+| Is of a banned user, or ran under a revoked token | The same. |
+
+### Limits
+
+- A region can run only what it holds, and the planner stages nothing for a cut's sake. Jobs of under 5 s are not stocked. A task with over 64 MiB of software is stocked only where it has run.
+- No pilot can enter during a cut, and one with no work leaves after `--idle-exit`.
+- Relays heed neither priorities nor past use. A user's handouts count toward `max_running_per_user` only when stocked.
+- A handout is never cut into pieces, so a long one is stopped once its region is back. Its saves are not copied out of the region.
+- An attempt from before the cut is lost once its job has been bound elsewhere.
+- If a pilot and all its relays' disks are lost together, its handouts go unrecorded, and their outputs stay until their task is removed.
+
+A relay's `/metrics` has `tess_relay_stock_jobs`, `tess_relay_handouts_total` and `tess_relay_kept_reports`. Its stock may take up to 1 GiB of memory, and four times that of disk.

@@ -15,3 +15,11 @@ A disk that goes out or comes back changes the store's generation, so the other 
 - Another grid's objects have the same names, and this grid's tombstones would delete them. So a disk is marked.
 
 There is no grace for a disk, and nothing removes the second copy on the same store when it returns. Both cost only room and traffic. The tests use three folders with failing, hanging and slow syncs, and no real disks.
+
+## The exact rules in release 0.7
+
+New objects then go to the disks in proportion to their free room, and none to a slow one. Give each disk once, since its room is counted for each folder.
+`--dir` keeps the store's identity, saves, the matchmakers' log, and any objects that it had before. All the disks together count as one copy.
+
+A disk that fails, hangs or cannot be opened is left out. The other stores send its objects again at once, and `tess grid --check` names it until it works, or until the store is restarted without it.
+A disk that works again, or an empty one mounted in its place, is taken back; after a failure of its index, or a new mount under a disk that was open, that needs a restart. What was sent again meanwhile takes room twice until it is deleted. A disk of another grid is refused.

@@ -25,7 +25,7 @@ The held outputs all arrive within that time, and go to the two stores that had 
 | Pass the check if any one store has room | Not tried: no upload would fit, and the check would say that all is well. |
 | Move copies | **Chosen.** It mends the state, however it came about. |
 
-A store over 90% sends copies to stores of its region, and then drops its own by the [protocol for surplus copies](../docs/operators/storage.md#stores). So there is no new way to delete, and no new format.
+A store over 90% sends copies to stores of its region, and then drops its own by the [protocol for surplus copies](surplus-copies.md). So there is no new way to delete, and no new format.
 It goes down to 85%, and fills no other past 85%, so a copy does not come straight back. Staying in the region keeps moves off the links, and keeps true the regions that the commit recorded.
 
 With it all 90 runs passed. One reached 5, 23 and 23, and was at 8, 21 and 21 a second later. `TestOneEmptyStoreRelievesTwoFullOnes` makes the state on purpose.

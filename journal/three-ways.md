@@ -56,3 +56,48 @@ One file of 1 GB behind a link of 1 Gb/s, three runs each; warm figures are from
 
 It wins on bytes, and loses on the last row. A program with a generous deadline of its own is right under 0.6, and would be silently short with no change of its user's. No read is left, so no rule on reads can see it.
 So whole copies stay the default. `--columns`, which no such program has, streams paths too, under [a stricter rule](promises-columns.md#a-hint-changed-a-result).
+
+## The exact rules in release 0.7
+
+A URL is known only to its job and differs between attempts, so keep it out of saved state. Other jobs cannot see it.
+The machine's own users may, in the list of processes, so the pilot hangs up on any account that the kernel names and that is not root, its own or its jobs'.
+
+### root:// URLs
+
+The pilot serves the reading half of version 4 of the xroot protocol: open, stat, read, vector read, locate, and the archive's adler32.
+It lists no folders. Such jobs run only on pilots of release 0.7 or later, and have `XRDNET_IDENTITY` set, so that XRootD's client does not wait for DNS as it starts.
+
+### Paths
+
+A path fetches what is read if the pilot isolates its jobs and may open `/dev/fuse`. That needs neither root nor `fusermount`.
+`tess pilot --check` says whether it can, and `--no-fuse` turns it off. The mount exists only in the job's sandbox, and goes with it or with its pilot.
+Elsewhere the path is a whole copy, so the job is given room for its inputs on every machine. Either way it has no holes, and can be mapped.
+
+The pilot fetches ahead in two cases. After 2 MiB in a row it fetches a quarter as much again, up to 4 MiB. And after two baskets in a row
+of a ROOT file's column, it fetches that column's next.
+
+Each read of a ROOT file is a call to the pilot, and a mapped one fetches 128 KiB around each page. ROOT also reads what lies between nearby baskets.
+So `--stream=root` is faster, and moves fewer bytes, wherever the program takes a URL.
+
+### Reads that are held up or fail
+
+Trouble in a cache shows as a stall, until the job gives up its slot, and stalls do not count against `--time`.
+Some readers exit 0 after a failed read, so the pilot judges for itself:
+
+| | The run is killed, nothing more from it is kept, and |
+|---|---|
+| No origin can supply the file, or none sends any of it for 7 days | the job fails, naming it. |
+| No cache of the region answers for 5 minutes | the job runs again at no cost in tries. |
+| The program is not seen to take a response that was held up | the job runs again once the caches have those bytes. That costs no try while it reaches new inputs, nor for five more times since its last save. |
+
+A response is held up if it stalls for 0.5 s, if its waits for a cache that lacks blocks or gives under 4 MiB/s add up to that, or if the pilot or the program
+is paused for as long. The waits for one open file add up too.
+
+| Form | A held-up response is taken if |
+|---|---|
+| `http` | The program reads it to its end, or drops a range as it starts to come and asks for it again. |
+| `root` | The client asks again when it is told to wait, as XRootD's does unless the request has timed out. That takes up to 2 s. A single read of over 64 MiB that is held up on its way never counts as taken. |
+| `file` | Its reader has had no signal, beyond such as `SIGCHLD`. Otherwise the read gives `EINTR`, and the run is not kept even if it tries again. So a program with an interval timer runs again when its data is warm. Nor is it kept if a signal ends a process that has a held-up file open, as `SIGPIPE` ends `cat` in `cat {input} \| timeout 60 wc`. A pause of the pilot also spoils the run if a file is opened or closed during it, or if none is open and one has yet to be. |
+
+A run that has left a held-up response goes on for up to 10 minutes, to show what else must be fetched. A `--checkpoint` program that leaves one in order to save
+loses that save, and is asked sooner for the next. After seven in a row it counts as unsaved, and is asked twice as late each time, until it saves or ends.

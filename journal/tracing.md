@@ -113,3 +113,24 @@ A second independent model tester ran 22 small programs traced, untraced and by 
 A file system that a job mounts itself counts like any other. A program that fills its own tmpfs on purpose needs `TESS_TRACE=0`.
 
 The tests pass on amd64 with Linux 7.3, and in an emulated arm64 machine with Linux 6.1, for 64 and 32 bits. Nothing older was tried.
+
+## The exact rules in release 0.7
+
+The pilot traces a job, so that a run which met a signal from outside or a failing disk never commits. A process can have only one tracer. So a program that starts gdb,
+strace or LeakSanitizer is started again untraced, at no cost in tries, and its log says so. So is one that leaves a call unfinished which tracing has cut short; on amd64 the tracer itself finishes a `write` to a pipe or a socket, and a read of random bytes. ROOT's stack trace after a crash needs no second start.
+
+A run is not traced if the machine forbids it, the pilot has `--no-tracing`, or the job uses a debugger. `tess pilot --check` says what the machine allows. The pilot then has to infer:
+
+- A signal counts only if it also reaches `tess-sandbox`, during the run or within 250 ms of its end. Results wait for those 250 ms, and no save that follows such a signal is kept.
+- The disk's room is looked at every 1 to 50 ms, and a write and a read are tried every second. A shorter fault is not seen. The same goes for a program that uses io_uring.
+
+### Runs that are not trusted
+
+Programs may exit 0 after any of these. So no output, save or step is kept from a run that met one, and the job runs again at no cost in tries.
+
+| | How the pilot knows |
+|---|---|
+| A signal from outside | The tracer sees its sender, whichever process gets it. Signals that suspend or resume do not count. A `--checkpoint` program's save is still kept, unless the signal could not be kept from it: `SIGKILL`, or one that it takes with `sigwait` or `signalfd`. |
+| A full or failing disk or mount | The tracer sees a call fail with `ENOSPC`, `EDQUOT`, `EIO`, `ESTALE` or the like, or a mapped page fail. Devices such as `/dev/full` do not count. A fault that the pilot itself meets counts for all that are running. |
+| Changed software, images, inputs or sent files | After each run, or when sent files are copied, it reads again every file whose ctime has changed. It reads all of a run's inputs, software and image again, which finds a failing device, before a save or a result of that run leaves the machine. Later steps go on while software, or an input that they share, is read. A notice must leave time for that, or the job goes on from its save before. The next job fetches them anew. |
+| A folder that was replaced | After each run, and every 10 s, it checks that no other has taken the place of a `--mount`, of a link on the way to it, or of a folder or a link to one in a folder that is shown as it was, on a local disk. A link to a file there counts once the old file has gone. The program might have found nothing. To spare running jobs, mount the folder above. A job that meets this time after time, with no save between, does use up its tries. |
