@@ -41,7 +41,7 @@ func pages(t *testing.T, patterns ...string) (names []string) {
 
 func TestEveryLinkLeadsSomewhere(t *testing.T) {
 	link := regexp.MustCompile(`\]\(([^):#]*)(?:#([^)]*))?\)`)
-	for _, page := range pages(t, "*.md", "docs/*/*.md", "journal/*.md", "internal/*/*.md") {
+	for _, page := range pages(t, "*.md", "docs/*.md", "docs/*/*.md", "examples/*/*.md", "journal/*.md", "internal/*/*.md") {
 		for _, m := range link.FindAllStringSubmatch(prose(t, page), -1) {
 			target := page
 			if m[1] != "" {

@@ -11,7 +11,7 @@ groups:
           action: >-
             Running jobs go on and keep their outputs, but nothing starts or commits. Start the stopped
             matchmakers. If all run, read why they wait in their logs: after a full restart they wait for every
-            member, until you declare one lost (docs/design/replication.md).
+            member, until you declare one lost (docs/operators/recovery.md).
       - alert: TessQuorumNoMargin
         expr: max(tess_grid_problems{check="quorum"}) > 0
         for: 5m

@@ -55,7 +55,7 @@ func TestOperatorsGuide(t *testing.T) {
 	xrootd := startXRootD(t, archive)
 
 	script := "set -e\n"
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../../docs/operators/operating.md"))), -1) {
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(must(os.ReadFile("../../docs/operators/install.md"))), -1) {
 		script += block[1]
 	}
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
