@@ -45,7 +45,25 @@ type EC2 struct {
 	job      Job
 	cfg      EC2Config
 	maxPrice float64
-	client   *ec2.Client
+	client   ec2Calls
+}
+
+type ec2Call[In, Out any] = func(context.Context, *In, ...func(*ec2.Options)) (*Out, error)
+
+// ec2Calls stands for an *ec2.Client. If an interface's value held the client itself, even in a field,
+// the linker would keep all of its methods, and tess would be a third larger.
+type ec2Calls struct {
+	retryer            aws.Retryer
+	describeImages     ec2Call[ec2.DescribeImagesInput, ec2.DescribeImagesOutput]
+	describeInstances  ec2Call[ec2.DescribeInstancesInput, ec2.DescribeInstancesOutput]
+	runInstances       ec2Call[ec2.RunInstancesInput, ec2.RunInstancesOutput]
+	createFleet        ec2Call[ec2.CreateFleetInput, ec2.CreateFleetOutput]
+	terminateInstances ec2Call[ec2.TerminateInstancesInput, ec2.TerminateInstancesOutput]
+}
+
+// DescribeInstances implements ec2.DescribeInstancesAPIClient.
+func (c ec2Calls) DescribeInstances(ctx context.Context, in *ec2.DescribeInstancesInput, options ...func(*ec2.Options)) (*ec2.DescribeInstancesOutput, error) {
+	return c.describeInstances(ctx, in, options...)
 }
 
 // NewEC2 makes no call. maxPrice is the most to pay for an instance's hour, which a budget relies on.
@@ -68,11 +86,13 @@ func NewEC2(ctx context.Context, job Job, cfg EC2Config, maxPrice float64) (*EC2
 		return nil, err
 	}
 	job.Args = append([]string{"--cloud", "aws"}, job.Args...)
-	return &EC2{job, cfg, maxPrice, ec2.NewFromConfig(sdk, func(o *ec2.Options) {
+	c := ec2.NewFromConfig(sdk, func(o *ec2.Options) {
 		o.BaseEndpoint = optional(cfg.Endpoint)
 		// The factory's cycle paces the calls. The SDK's own quota of retries would hide the throttle behind another error.
 		o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) { o.RateLimiter = ratelimit.None })
-	})}, nil
+	})
+	calls := ec2Calls{c.Options().Retryer, c.DescribeImages, c.DescribeInstances, c.RunInstances, c.CreateFleet, c.TerminateInstances}
+	return &EC2{job, cfg, maxPrice, calls}, nil
 }
 
 func optional(s string) *string {
@@ -140,7 +160,7 @@ func (e *EC2) rootVolume(ctx context.Context) (*volume, error) {
 	if e.job.neededDisk() == 0 || e.cfg.Image == "" {
 		return nil, nil //nolint:nilnil // the volumes stay as they are
 	}
-	out, err := e.client.DescribeImages(ctx, &ec2.DescribeImagesInput{ImageIds: []string{e.cfg.Image}})
+	out, err := e.client.describeImages(ctx, &ec2.DescribeImagesInput{ImageIds: []string{e.cfg.Image}})
 	if err != nil {
 		return nil, fmt.Errorf("%w: find the image's root volume, for pilot.disk: %w", ErrRefused, markThrottle(err))
 	}
@@ -171,7 +191,7 @@ func (e *EC2) run(ctx context.Context, name string, n int, root *volume) (int, e
 	if root != nil {
 		in.BlockDeviceMappings = []types.BlockDeviceMapping{{DeviceName: &root.device, Ebs: &types.EbsBlockDevice{VolumeSize: &root.gibibytes, DeleteOnTermination: aws.Bool(true)}}}
 	}
-	out, err := launch(ctx, e.client, e.client.RunInstances, in)
+	out, err := launch(ctx, e.client.retryer, e.client.runInstances, in)
 	if err != nil {
 		return 0, err
 	}
@@ -179,8 +199,8 @@ func (e *EC2) run(ctx context.Context, name string, n int, root *volume) (int, e
 }
 
 // launch makes a call that starts instances. Its error is a refusal or a throttle only if none can have started.
-func launch[In, Out any](ctx context.Context, client *ec2.Client, call func(context.Context, In, ...func(*ec2.Options)) (Out, error), in In) (Out, error) {
-	tries := &watchedRetryer{Retryer: client.Options().Retryer}
+func launch[In, Out any](ctx context.Context, retryer aws.Retryer, call ec2Call[In, Out], in *In) (*Out, error) {
+	tries := &watchedRetryer{Retryer: retryer}
 	out, err := call(ctx, in, func(o *ec2.Options) { o.Retryer = tries })
 	switch {
 	case err == nil || tries.inDoubt:
@@ -277,7 +297,7 @@ func (e *EC2) pilot(instance types.Instance) (p Pilot, ended bool) {
 
 // Stop implements Backend.
 func (e *EC2) Stop(ctx context.Context, p Pilot) error {
-	_, err := e.client.TerminateInstances(ctx, &ec2.TerminateInstancesInput{InstanceIds: []string{p.ID}})
+	_, err := e.client.terminateInstances(ctx, &ec2.TerminateInstancesInput{InstanceIds: []string{p.ID}})
 	return err
 }
 

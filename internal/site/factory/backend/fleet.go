@@ -40,7 +40,7 @@ func (e *EC2) startFleet(ctx context.Context, name string, n int, root *volume) 
 			config.Overrides = append(config.Overrides, pool)
 		}
 	}
-	out, err := launch(ctx, e.client, e.client.CreateFleet, &ec2.CreateFleetInput{
+	out, err := launch(ctx, e.client.retryer, e.client.createFleet, &ec2.CreateFleetInput{
 		ClientToken: &name, Type: types.FleetTypeInstant, LaunchTemplateConfigs: []types.FleetLaunchTemplateConfigRequest{config},
 		TargetCapacitySpecification: &types.TargetCapacitySpecificationRequest{TotalTargetCapacity: aws.Int32(int32(n)), DefaultTargetCapacityType: types.DefaultTargetCapacityTypeSpot},
 		SpotOptions:                 &types.SpotOptionsRequest{AllocationStrategy: types.SpotAllocationStrategyPriceCapacityOptimized},
