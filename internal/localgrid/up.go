@@ -157,7 +157,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err := keepsStores(dir, before, spec); err != nil {
 		return nil, err
 	}
-	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
+	spec.Program, spec.Detach = []string{ProgramPath(dir)}, detach
 	if err := Install(program, spec.Program[0]); err != nil {
 		return nil, err
 	}
@@ -278,7 +278,10 @@ func (g *Grid) dropRetiredTokens(d *api.Directory) error {
 	return nil
 }
 
-// Install copies a binary in one step, so that it may replace one that is running.
+// ProgramPath is where [Up] installs the binary of the grid in dir.
+func ProgramPath(dir string) string { return filepath.Join(dir, "bin", "tess") }
+
+// Install copies a binary in one step, so that it may replace one that is running. It does nothing if both names are of one file.
 // A grid runs a copy, so that processes.json stays good after `go run` has removed its own.
 func Install(from, to string) error {
 	source, err := os.Open(from)
@@ -286,6 +289,10 @@ func Install(from, to string) error {
 		return err
 	}
 	defer source.Close()
+	info, err := source.Stat()
+	if there, _ := os.Lstat(to); err != nil || os.SameFile(info, there) {
+		return err
+	}
 	if err := os.MkdirAll(filepath.Dir(to), 0o755); err != nil {
 		return err
 	}

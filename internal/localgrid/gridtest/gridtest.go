@@ -78,6 +78,9 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	t.Helper()
 	g := &Grid{t: t, program: program, Archive: shape.Archive, Work: t.TempDir()}
 	var err error
+	// A link saves writing and syncing a copy for each grid. Where there can be none, Up makes the copy.
+	installed := localgrid.ProgramPath(dir)
+	_, _ = os.Mkdir(filepath.Dir(installed), 0o755), os.Link(program, installed)
 	shape.AnyUser = true // tests run several users' jobs on any machine
 	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
