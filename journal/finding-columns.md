@@ -71,7 +71,7 @@ In the last cell the description is twice the size of the columns. Even so, it i
 
 ## The night `columns` on real processes
 
-A scenario's files are random bytes, so the replay [wraps them](../docs/reference/scenarios.md#columns) in a description, which uproot can open too. The grid is told nothing that it would not know of real files.
+A scenario's files are random bytes, so the replay [wraps them](../internal/bench/scenarios.md#columns) in a description, which uproot can open too. The grid is told nothing that it would not know of real files.
 A prefix would have moved every offset that the checker knows, and overwriting would have changed the answers, so the first 512 bytes move to the end.
 
 Each cell is one replay at `--scale 0.05 --length 0.5`: the finish over the bound, and the bytes into regions over the least possible. Every result had the right hash, and no promise was broken.

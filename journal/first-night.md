@@ -26,7 +26,7 @@ A node must come back at the same address, so its port has to stay free while it
 
 ## Separate machines
 
-`docs/reference/machines.md` has the runs on 79, 227 and 449 machines. Before them came one on 20, at `d46d789`: no violation, 1.61 times the bound with an early planner, and
+[Another entry](machines.md#earlier-runs-of-release-04) has the runs on 79, 227 and 449 machines. Before them came one on 20, at `d46d789`: no violation, 1.61 times the bound with an early planner, and
 a failover of 0.72 s. It lost an origin's access log with that machine's power, which is why logs now lie with the records.
 
 Machines were the scarce thing. Seven requests over about three hours, for 100 down to 6, found none. The eighth got six, and that grid was grown in lots of 94, 201 and 328,

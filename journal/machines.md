@@ -1,7 +1,7 @@
 # Separate machines against virtual time
 
 **Problem.** On 449 machines, release 0.4 took 1.41 times its bound where virtual time said 1.18. The aim was to find that gap and halve it. **It was not halved:** on 1,000 machines, with pieces, the night took 1.48
-against 1.24 (`0e83c99`; the method is in [the manual](../docs/reference/machines.md)). On 256, with the present planner, it took 1.255 against 1.122 (`ba1afbb`): a gap of 0.13, where the aim was 0.115.
+against 1.24 (`0e83c99`; the method is [below](#method)). On 256, with the present planner, it took 1.255 against 1.122 (`ba1afbb`): a gap of 0.13, where the aim was 0.115.
 Each ran once, and they differ in size, seed, data per slot and faults, so this is not a comparison of the builds.
 
 ## On 1,000 machines, with an earlier planner

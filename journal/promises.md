@@ -284,7 +284,7 @@ A wrong guess: that the old job, which works on after a signal to save, would sh
 
 ## Clocks on real machines
 
-`docs/reference/machines.md` has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
+[Another entry](machines.md#earlier-runs-of-release-04) has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
 the product's wall clock; jumps were whole hours, which the share takes out again. The checker's times of binding and commit come from the log, so only one matchmaker's clock was moved at a time.
 
 | Guess | What happened |
