@@ -121,6 +121,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [How a pilot gets its program](releases.md)
 - [What operators see](monitoring.md)
 - [A million pilots, and large commands](million-pilots.md)
+- [The heavy night on separate machines](heavy-machines.md)
 
 ## Commands and clients
 
