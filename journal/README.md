@@ -121,7 +121,6 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [How a pilot gets its program](releases.md)
 - [What operators see](monitoring.md)
 - [A million pilots, and large commands](million-pilots.md)
-- [The heavy night on separate machines](heavy-machines.md)
 
 ## Commands and clients
 
@@ -143,6 +142,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Replaying steps](replaying-steps.md)
 - [Getting to the first night, and onto separate machines](first-night.md)
 - [Separate machines against virtual time](machines.md)
+- [The heavy night on separate machines](heavy-machines.md)
 - [From one job's exit to the next one's start](turnover.md)
 - [Checking the promises under load](promises.md)
 - [What the checker's warnings were](warnings.md)

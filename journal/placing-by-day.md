@@ -88,3 +88,13 @@ New datasets count for less where few of the recent ones have been read, and out
 
 First copies come before second ones, which go where they add most cores. Such copies fill at most 85% of a region's caches, and must be worth twice what they push out.
 An origin sends only what no region holds. The orders are withdrawn as soon as a job needs the link or the source. This entry has what this gains.
+
+## A request that was forgotten
+
+The test of `tess dataset warm` once waited two minutes in vain. Reading found three ways to lose a request, and which of them struck is not known.
+
+- A request is weighed against the room of all caches. A leader that had heard from none weighed it at nothing, for good. The leader now waits for a cache before it reads the log.
+- An order that did not move for one lease was shunned for six hours.
+- A link that found its source busy for a moment rested until the next survey, a quarter of an hour later.
+
+The last two share one remedy: after a request, surveys and shuns last a quarter of the time since it was made, and at least a lease. Without a request nothing changes.

@@ -21,7 +21,7 @@ from pathlib import Path
 from common import Client, Record
 
 PORTS = {"matchmaker": 7440, "relay": 7441, "cache": 7442, "origin": 7443, "store": 7444, "pilot": 0}
-HUB = "10.77.0.1"  # the router, where the clients are
+HUB = "10.201.0.1"  # the router, where the clients are
 
 
 def isolate() -> None:
@@ -45,7 +45,7 @@ class Host:
     def __init__(self, grid: NetGrid, name: str, role: str) -> None:
         self.grid, self.name, self.role = grid, name, role
         n = len(grid.hosts) + 10
-        self.ip, self.dir = f"10.77.0.{n}", grid.work / "nodes" / name
+        self.ip, self.dir = f"10.201.0.{n}", grid.work / "nodes" / name
         self.disk = self.dir if grid.small_disks and role in ("matchmaker", "store") else None
         if self.disk:
             self.disk.mkdir()
@@ -70,7 +70,7 @@ class Host:
             f"addr add {self.ip}/32 dev eth0",
             "link set eth0 up",
             f"route add {HUB}/32 dev eth0",
-            f"route add 10.77.0.0/24 via {HUB}",
+            f"route add 10.201.0.0/24 via {HUB}",
             pid=self.holder.pid,
         )
         self.argv: list[str] = []

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"regexp"
+	"slices"
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
@@ -35,7 +36,18 @@ func TestIdleLinksBringWhatIsAskedForAndWhatWasRead(t *testing.T) {
 		return regions
 	}
 	refuses(t, g, "there is no dataset", "dataset", "warm", "nothing")
-	g.As("ana").Run("dataset", "warm", "asked")
+	ana := g.As("ana")
+	// The request comes to a leader that has heard from no cache.
+	g.Kill("r0-cache-0")
+	g.Kill("r1-cache-0")
+	matchmakers := []string{"matchmaker-0", "matchmaker-1", "matchmaker-2"}
+	relays := []string{"r0-relay-0", "r0-relay-1", "r1-relay-0", "r1-relay-1"}
+	for _, name := range slices.Concat(matchmakers, relays) {
+		g.Kill(name)
+	}
+	startNodes(t, g, slices.Concat(matchmakers, relays)...)
+	ana.Run("dataset", "warm", "asked")
+	startNodes(t, g, "r0-cache-0", "r1-cache-0")
 	g.Eventually("the dataset that was asked for to be warm", func() bool { return warmIn("asked") == 2 })
 	if n := warmIn("read"); n != 0 {
 		t.Errorf("a new grid brought a dataset to %d regions unasked", n)

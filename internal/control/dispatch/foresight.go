@@ -63,6 +63,31 @@ func (f *foresight) run() {
 	}
 }
 
+// inLoop has the loop call fn, and waits for that.
+func (f *foresight) inLoop(fn func()) error {
+	done := make(chan struct{})
+	f.post(func() {
+		defer close(done)
+		fn()
+	})
+	select {
+	case <-done:
+		return nil
+	case <-f.ctx.Done():
+		return f.ctx.Err()
+	}
+}
+
+// awaitCaches waits until the scheduler is ready to be told.
+func (f *foresight) awaitCaches() error {
+	for ; ; time.Sleep(time.Second) {
+		var ready bool
+		if err := f.inLoop(func() { ready = f.sched.Ready() }); err != nil || ready {
+			return err
+		}
+	}
+}
+
 func (f *foresight) halfLife() time.Duration {
 	return api.Duration(f.Node.Directory().GetLayout().GetSettings().GetHalfLifeS())
 }
@@ -70,6 +95,9 @@ func (f *foresight) halfLife() time.Duration {
 func (f *foresight) age(e event) float64 { return f.Log.Now().Sub(time.UnixMilli(e.atMs)).Seconds() }
 
 func (f *foresight) look() error {
+	if err := f.awaitCaches(); err != nil {
+		return err
+	}
 	var events []event
 	since := f.Log.Now().UnixMilli() - recalledHalfLives*f.halfLife().Milliseconds()
 	if err := f.Log.View(func(db pebble.Reader) (err error) {
@@ -118,9 +146,8 @@ func (f *foresight) tell(e event) error {
 		if len(s.files) == 0 {
 			continue
 		}
-		done, age := make(chan struct{}), f.age(e)
-		f.post(func() {
-			defer close(done)
+		age := f.age(e)
+		if err := f.inLoop(func() {
 			switch {
 			case e.dataset == "":
 				f.sched.Used(e.task, s.files, age)
@@ -129,11 +156,8 @@ func (f *foresight) tell(e event) error {
 			default:
 				f.sched.Added(s.files, s.bytes, age)
 			}
-		})
-		select {
-		case <-done:
-		case <-f.ctx.Done():
-			return f.ctx.Err()
+		}); err != nil {
+			return err
 		}
 	}
 	return nil

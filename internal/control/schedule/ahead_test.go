@@ -175,3 +175,22 @@ func TestARegionThatJoinsBetweenSurveysGetsCopiesToo(t *testing.T) {
 		t.Errorf("ordered %v", got)
 	}
 }
+
+func TestARequestOutlastsAPassingFault(t *testing.T) {
+	all := span(0, 24)
+	for name, fault := range map[string]func(*rig){
+		"the origin stalls": func(g *rig) { g.idleFor(3*g.state.Config.Lease, all...) },
+		"the origin is busy": func(g *rig) {
+			g.SetTraffic("a", Traffic{Capacity: 500 * gib, Backlog: 50 * gib})
+			g.idleFor(10, all...)
+			g.SetTraffic("a", Traffic{Capacity: 500 * gib})
+		},
+	} {
+		g := idleRig(t)
+		g.Ahead().Asked(reading(all...).Inputs, 24*gib, 0)
+		fault(g)
+		if got := filesOf(g.idleFor(8 * g.state.Config.Lease)["b"]); !slices.Equal(got, all) {
+			t.Errorf("after %s, it ordered %v", name, got)
+		}
+	}
+}

@@ -9,6 +9,8 @@
 package ahead
 
 import (
+	"math"
+
 	"example.org/tess/internal/control/schedule/staging"
 )
 
@@ -31,7 +33,7 @@ type region struct {
 
 // New returns a Planner that expects nothing.
 func New(grid *staging.Stager) *Planner {
-	return &Planner{grid: grid, history: history{pages: map[uint64]*page{}}}
+	return &Planner{grid: grid, history: history{pages: map[uint64]*page{}, asked: math.Inf(-1)}}
 }
 
 // period is the least time between two calls of Plan that do anything.

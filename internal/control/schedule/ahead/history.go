@@ -27,6 +27,7 @@ const (
 type history struct {
 	pages  map[uint64]*page
 	oldest *float64 // the time of the first use
+	asked  float64  // the time of the last request
 }
 
 type page struct {
@@ -64,7 +65,17 @@ func (p *Planner) Added(files []spec.Input, bytes int64, age float64) {
 func (p *Planner) Asked(files []spec.Input, bytes int64, age float64) {
 	reads := p.hint(bytes, age)
 	p.note(files, func(r *record) { r.asked = max(r.asked, reads) })
-	p.survey.again, p.survey.due = true, 0
+	p.survey.again, p.survey.due, p.history.asked = true, 0, p.grid.Now
+}
+
+// Ready reports whether datasets can be told of. They are weighed against the caches, so some must have reported.
+func (p *Planner) Ready() bool { return p.space() > 0 }
+
+// after returns when to try again what could not be done now: after so many of fair share's half-lives, but sooner while a request
+// is recent, so that a passing fault does not keep a user waiting for hours.
+func (p *Planner) after(halfLives float64) float64 {
+	g := p.grid
+	return g.Now + min(halfLives*g.Config.HalfLife, max(g.Config.Lease, (g.Now-p.history.asked)/4))
 }
 
 func (p *Planner) hint(bytes int64, age float64) float32 {

@@ -85,7 +85,7 @@ func (p *Planner) giveWay(sources busy) {
 		}
 		stuck := g.Now-e.moved > g.Config.Lease+4*float64(r.Ahead)/r.Top()
 		if r.Ahead = 0; stuck {
-			e.shunned = append(e.shunned, shun{e.orders[0].file, g.Now + g.Config.HalfLife/4})
+			e.shunned = append(e.shunned, shun{e.orders[0].file, p.after(0.25)})
 			e.end = 0
 		}
 		kept := e.orders[:0]

@@ -59,7 +59,7 @@ func (p *Planner) advanceSurvey() {
 		return
 	}
 	p.closeLot()
-	next := survey{due: g.Now + g.Config.HalfLife/surveysPerHalfLife, last: s.sum}
+	next := survey{due: p.after(1.0 / surveysPerHalfLife), last: s.sum}
 	if s.again {
 		next.due = 0
 	}
