@@ -53,3 +53,12 @@ On real processes under load, the tester's script now sees commits pause for 1.0
 - While two are away, commits stop for as long as a third is down, as they did before.
 - Two survivors that restart at the same time still wait for an operator. `TestTwoOldDisksDoNotReviveADemotion` shows why they must.
 - If two survivors are lost before D and E return, the three that then run need `quorum lost`. Before, they went on if none of them had restarted.
+
+## Membership in release 0.7
+
+Nobody is demoted while a member runs release 0.6.
+
+A matchmaker started with a token of a new name is added; one with the name of a member that is not running replaces it.
+`tess admin node remove NAME` is refused if too few would be left working. A removed matchmaker exits, and comes back only with
+an empty folder and a new token. Servers and pilots learn new addresses by themselves; `client.yaml` needs one that still
+answers, and `tess admin config` prints the current list. An emptied matchmaker learns them from the members that call it.

@@ -115,6 +115,14 @@ The copy is sealed with the authority's key, which only matchmakers and backups 
 
 So a new grid takes work once its first store has joined. An upgraded grid begins to wait for the copy when all its matchmakers and two of its stores run release 0.7, and those have it.
 
+### A restore beside the old grid
+
+| If | |
+|---|---|
+| The old grid went on after `restore` ran, as in a drill | The restored matchmaker says so, and tells nobody anything. `restore` itself changes nothing on the stores. |
+| Old matchmakers still run, or a second restored one | The restored matchmaker waits until they are stopped, and `tess admin quorum` says so. A running grid does not take it in. |
+| Old matchmakers return later | The stores refuse them, so they tell nobody anything. Start them with empty folders. |
+
 ### When the stores' copy is gone too
 
 `restore` says which of two kinds it has made. It cannot vouch for the whole history if it does without two stores or more, if the backup is further than the stores,

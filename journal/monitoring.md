@@ -69,3 +69,8 @@ With `metrics: 127.0.0.1:7446`, a factory serves these for Prometheus over plain
 
 Every server has `/healthz` on its port, over HTTPS. A store answers `/healthz/uploads` with 503 while its disk fails or no other store answers it. With `TESS_PROFILE=1` it also serves
 `/debug/pprof/`, to anyone.
+
+## A cache's metrics in release 0.7
+
+Each name is `tess_cache_` followed by `origin_bytes_total`, `staged_bytes_total`, `store_bytes_total`, `region_bytes_total` (borrowed), `lent_bytes_total`, `served_bytes_total`,
+`damaged_blocks_total`, `evicted_unasked_bytes_total`, `passed_bytes_total`, `flash_read_bytes_total`, `flash_written_bytes_total`, `serve_bytes_per_second`, `used_bytes`, `capacity_bytes`, `backlog_bytes` or `link_bytes_per_second`.
