@@ -23,9 +23,14 @@ func (j *Job) StepCount() int { return len(j.Inputs) * j.Slices }
 
 // Steps lists a divisible job's steps in order: every slice of its first input, and so on.
 func (j *Job) Steps(a *Archive) []Step {
+	return j.StepsOver(a, func(i int) *File { return a.File(j.Inputs[i]) })
+}
+
+// StepsOver is Steps for a caller that has found the job's inputs already.
+func (j *Job) StepsOver(a *Archive, input func(int) *File) []Step {
 	steps, total := make([]Step, 0, j.StepCount()), 0.0
-	for i, name := range j.Inputs {
-		f := a.File(name)
+	for i := range j.Inputs {
+		f := input(i)
 		offset, n := a.Extent(j, f)
 		total += float64(n) * f.Weight()
 		for k := range j.Slices {

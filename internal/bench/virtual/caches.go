@@ -40,6 +40,7 @@ type replica struct {
 	sparse      bool     // an order has been for columns of it
 	rank        schedule.Rank
 	elem        *list.Element
+	sibling     *replica // the next of its file
 	waiting     []*attempt
 }
 
@@ -48,7 +49,7 @@ func (r *region) owner(file uint64) *cache {
 	if len(candidates) == 0 {
 		candidates = r.caches
 	}
-	return content.Rendezvous(file, candidates, func(c *cache) (string, int64) { return c.name, c.size })[0]
+	return content.First(file, candidates, func(c *cache) (string, int64) { return c.name, c.size })
 }
 
 // Owner implements schedule.Source.
@@ -76,10 +77,10 @@ func (w *world) startCache(c *cache) {
 	w.sched.SetTraffic(c.name, c.traffic())
 	w.tellServing(c)
 	for _, old := range c.disk {
-		if r.copies[old.file] == nil {
+		if r.copyOf(old.file) == nil {
 			r.add(old.file, c)
 		}
-		if r.copies[old.file].cache.up {
+		if r.copyOf(old.file).cache.up {
 			for _, p := range append([]portion{{parts: old.held.parts}}, old.held.patches...) {
 				w.store(r, old.file, p)
 			}
@@ -118,11 +119,10 @@ func (w *world) vacate(c *cache) {
 			c.disk = append(c.disk, held)
 		}
 		waiting, r.backlog = append(waiting, held.waiting...), r.backlog-held.owed
-		c.byRank[held.rank].Remove(held.elem)
-		delete(r.copies, held.file)
+		r.remove(held)
 	})
 	c.used = 0
-	gone := func(t transfer) bool { return r.copies[t.file] == nil }
+	gone := func(t transfer) bool { return r.copyOf(t.file) == nil }
 	r.demand, r.parked = slices.DeleteFunc(r.demand, gone), slices.DeleteFunc(r.parked, gone)
 	for _, a := range waiting {
 		a.awaits = nil
@@ -147,7 +147,7 @@ func (w *world) moveCache(c *cache, m scenario.Move) {
 
 // touch returns r's replica of a file, which becomes the most recently used of its rank.
 func (r *region) touch(id int32) *replica {
-	c := r.copies[id]
+	c := r.copyOf(id)
 	if c != nil {
 		c.cache.byRank[c.rank].MoveToBack(c.elem)
 		return c
@@ -159,9 +159,37 @@ func (r *region) add(id int32, owner *cache) *replica {
 	c := &replica{file: id, cache: owner, rank: schedule.Ordinary}
 	if rank, ok := r.ranks[id]; ok {
 		c.rank = rank
+		delete(r.ranks, id)
 	}
-	c.elem, r.copies[id] = c.cache.byRank[c.rank].PushBack(c), c
+	c.elem, c.sibling, r.files[id].copies = c.cache.byRank[c.rank].PushBack(c), r.files[id].copies, c
 	return c
+}
+
+func (r *region) remove(c *replica) {
+	link := &r.files[c.file].copies
+	for *link != c {
+		link = &(*link).sibling
+	}
+	*link = c.sibling
+	c.cache.byRank[c.rank].Remove(c.elem)
+	r.keepRank(c.file, c.rank)
+}
+
+// copyOf returns r's replica of a file, or nil.
+func (r *region) copyOf(id int32) *replica {
+	c := r.files[id].copies
+	for c != nil && c.cache.region != r {
+		c = c.sibling
+	}
+	return c
+}
+
+func (r *region) keepRank(id int32, rank schedule.Rank) {
+	if rank == schedule.Ordinary {
+		delete(r.ranks, id)
+	} else {
+		r.ranks[id] = rank
+	}
 }
 
 func (w *world) obey(o schedule.Orders) {
@@ -173,12 +201,10 @@ func (w *world) obey(o schedule.Orders) {
 		r.staging = append(r.staging, w.selections.ordered(st))
 	}
 	for _, rk := range o.Ranks {
-		id := int32(rk.File)
-		if r.ranks[id] = rk.Rank; rk.Rank == schedule.Ordinary {
-			delete(r.ranks, id)
-		}
-		if c := r.copies[id]; c != nil {
+		if c := r.copyOf(int32(rk.File)); c != nil {
 			c.rerank(rk.Rank)
+		} else {
+			r.keepRank(int32(rk.File), rk.Rank)
 		}
 	}
 }
@@ -225,7 +251,7 @@ func (w *world) store(r *region, id int32, p portion) {
 	}
 	for rank := range owner.byRank {
 		if schedule.Rank(rank) == schedule.Pinned && c.rank != schedule.Pinned { // what no pin covers passes through instead
-			if used() > float64(owner.room()) && c.owed == 0 && r.copies[id] == c {
+			if used() > float64(owner.room()) && c.owed == 0 && r.copyOf(id) == c {
 				w.evict(r, c)
 			}
 			return
@@ -244,8 +270,7 @@ func (w *world) evict(r *region, c *replica) {
 		w.pinnedEvicted += c.bytes
 	}
 	c.cache.used -= c.bytes
-	c.cache.byRank[c.rank].Remove(c.elem)
-	delete(r.copies, c.file)
+	r.remove(c)
 	c.held, c.selections, c.sparse = holding{}, nil, false
 	w.selections.tell(c)
 }

@@ -17,20 +17,18 @@ type origin struct {
 type file struct {
 	size   int64
 	origin *origin
+	copies *replica // the first, of any region
 }
 
 // source is the origin that sends a file now, or nil. Caches choose among mirrors by the file's id.
 func (w *world) source(id int32) *origin {
-	holders := w.files[id].origin.holders
-	if len(holders) > 1 {
-		holders = content.Rendezvous(uint64(id), holders, func(o *origin) (string, int64) { return o.name, 1 })
-	}
-	for _, o := range holders {
+	up := make([]*origin, 0, 4)
+	for _, o := range w.files[id].origin.holders {
 		if o.reachable() && w.Files[id].AddedS <= w.now {
-			return o
+			up = append(up, o)
 		}
 	}
-	return nil
+	return content.First(uint64(id), up, func(o *origin) (string, int64) { return o.name, 1 })
 }
 
 // A site's link carries what its pilots read and upload.
@@ -53,9 +51,9 @@ type region struct {
 	rate     float64
 	caches   []*cache
 	up       []*cache
-	copies   map[int32]*replica
-	ranks    map[int32]schedule.Rank
-	seen     map[int32]holding // ever fetched from an origin
+	files    []file                  // the world's
+	ranks    map[int32]schedule.Rank // of the files of which it has no replica
+	seen     map[int32]holding       // ever fetched from an origin
 	demand   []transfer
 	parked   []transfer // demand for which no origin is up
 	staging  []transfer
@@ -96,13 +94,13 @@ func (w *world) loadData() {
 	}
 	w.files = make([]file, len(w.Files))
 	for i, f := range w.Files {
-		w.files[i] = file{f.Size, w.origins[f.Origin]}
+		w.files[i] = file{size: f.Size, origin: w.origins[f.Origin]}
 	}
 	w.byName, w.caches = map[string]*region{}, map[string]*cache{}
 	for _, r := range w.Regions {
 		reg := &region{
 			name: r.Name, rate: r.LinkBytesPerS, out: &pipe{},
-			copies: map[int32]*replica{}, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
+			files: w.files, ranks: map[int32]schedule.Rank{}, seen: map[int32]holding{},
 		}
 		for _, n := range r.CacheNodes {
 			w.caches[n.Name] = &cache{server: server{name: n.Name, down: !r.OnlineAtStart}, region: reg, size: n.Bytes, serving: w.newPipe(n.ServeBytesPerS)}
@@ -199,7 +197,7 @@ func (w *world) flow() {
 func (w *world) lender(t *transfer) *cache {
 	if t.from == nil || w.cutOff(t.from) {
 		return nil
-	} else if c := t.from.copies[t.file]; c != nil && w.blocks.lacking(&w.files[t.file], &c.held, t.portion) == 0 {
+	} else if c := t.from.copyOf(t.file); c != nil && w.blocks.lacking(&w.files[t.file], &c.held, t.portion) == 0 {
 		return c.cache
 	}
 	return nil
@@ -210,7 +208,7 @@ func (w *world) lender(t *transfer) *cache {
 func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 	for i := 0; i < len(*queue) && budget > 0; {
 		t := &(*queue)[i]
-		c := r.copies[t.file]
+		c := r.copyOf(t.file)
 		if c != nil {
 			t.parts &^= c.held.parts
 		}
@@ -249,7 +247,7 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 // send moves as much of a transfer as the budget and its source allow.
 func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done bool) {
 	f, held, lender, origin := &w.files[t.file], &holding{}, w.lender(t), w.source(t.file)
-	if c := r.copies[t.file]; c != nil {
+	if c := r.copyOf(t.file); c != nil {
 		held = &c.held
 	}
 	var egress *float64

@@ -123,7 +123,7 @@ func foresee() func(*world) {
 					return
 				}
 				for _, id := range j.inputs {
-					if !slices.ContainsFunc(w.regions, func(o *region) bool { return o != r && o.copies[id] != nil }) {
+					if !slices.ContainsFunc(w.regions, func(o *region) bool { return o != r && o.copyOf(id) != nil }) {
 						r.staging = append(r.staging, transfer{file: id, portion: portion{w.archive.Selection(j.Job, &w.Files[id]), schedule.Whole}})
 					}
 				}

@@ -50,11 +50,13 @@ func listStocks(w *world) {
 		if w.elections > 0 || w.cutOff(r) || len(r.up) == 0 {
 			continue
 		}
-		began := time.Now()
+		began, before := time.Now(), r.stock
 		r.stock = w.sched.Stocks().List(r.name)
 		if w.planning += time.Since(began); w.extended {
-			for _, id := range r.stock {
-				w.jobs[w.tasks[id.Task].Jobs[id.Job]].stockedIn = r.name
+			for i, id := range r.stock {
+				if i >= len(before) || before[i] != id {
+					w.jobs[w.tasks[id.Task].Jobs[id.Job]].stockedIn = r.name
+				}
 			}
 		}
 	}

@@ -27,7 +27,6 @@ type flow struct {
 type share struct {
 	pipe *pipe // nil once it has carried the bytes, or they are not wanted
 	flow *flow
-	end  float64 // the pipe's level by then
 }
 
 func (w *world) newPipe(rate float64) *pipe {
@@ -46,8 +45,9 @@ func pour(bytes float64, done func(), through ...*pipe) (f *flow) {
 		} else if f == nil {
 			f = &flow{done: done}
 		}
-		f.shares[f.left] = share{p, f, p.level + bytes}
-		heap.Push(&p.shares, &f.shares[f.left])
+		f.shares[f.left] = share{p, f}
+		p.shares = append(p.shares, queued{&f.shares[f.left], p.level + bytes})
+		heap.Fix(&p.shares, len(p.shares)-1)
 		f.left++
 		p.live++
 	}
@@ -105,15 +105,19 @@ func (p *pipe) throttle(factor float64) {
 	}
 }
 
-type shares []*share
+type queued struct {
+	*share
+	end float64 // the pipe's level once it has carried the bytes
+}
+
+type shares []queued
 
 func (s shares) Len() int           { return len(s) }
 func (s shares) Less(i, j int) bool { return s[i].end < s[j].end }
 func (s shares) Swap(i, j int)      { s[i], s[j] = s[j], s[i] }
-func (s *shares) Push(x any)        { *s = append(*s, x.(*share)) }
+func (s *shares) Push(x any)        { *s = append(*s, x.(queued)) }
 func (s *shares) Pop() any {
 	last := len(*s) - 1
-	x := (*s)[last]
-	(*s)[last], *s = nil, (*s)[:last]
-	return x
+	(*s)[last], *s = queued{}, (*s)[:last]
+	return nil
 }

@@ -61,7 +61,13 @@ func (w *world) programReads(a *attempt) (reads []read) {
 
 // dataBytes is what a job reads in all.
 func (w *world) dataBytes(j *job) float64 {
-	if j.data == 0 {
+	switch {
+	case j.data > 0:
+	case j.Divisible():
+		for _, step := range w.stepsOf(j) {
+			j.data += float64(step.Length)
+		}
+	default:
 		for _, id := range j.inputs {
 			_, length := w.archive.Extent(j.Job, &w.Files[id])
 			j.data += float64(length)

@@ -88,7 +88,7 @@ type Sample struct {
 }
 
 type tally struct {
-	events, turn, samples int
+	turn, samples         int
 	present               int
 	cores                 [over + 1]int
 	seconds               [over + 1]float64

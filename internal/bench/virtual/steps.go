@@ -10,11 +10,14 @@ import (
 type steps []scenario.Step
 
 func (w *world) stepsOf(j *job) steps {
-	all := j.Steps(w.archive)
+	if j.row != nil {
+		return j.row
+	}
+	all := j.StepsOver(w.archive, func(i int) *scenario.File { return &w.Files[j.inputs[i]] })
 	for i := 1; i < len(all); i++ {
 		all[i].ComputeS += all[i-1].ComputeS
 	}
-	all[len(all)-1].ComputeS = j.ComputeS
+	all[len(all)-1].ComputeS, j.row = j.ComputeS, all
 	return all
 }
 

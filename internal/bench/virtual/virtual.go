@@ -9,7 +9,6 @@
 package virtual
 
 import (
-	"container/heap"
 	"context"
 	"fmt"
 	"math"
@@ -98,6 +97,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.extended, w.blocks, w.accounts = s.Extended(), o.blocks(), map[string]account{}
 	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
 	w.selections = selections{w, map[uint64]*scenario.Job{}, map[*task]*schedule.Scheduler{}}
+	w.agenda = agenda{step: w.step, later: map[int64][]event{}}
 	w.loadData()
 	w.loadWork()
 
@@ -153,9 +153,7 @@ func (w *world) tick() {
 	w.sched.Advance(w.now)
 	w.planning += time.Since(began)
 
-	for len(w.agenda) > 0 && w.agenda[0].at <= w.now {
-		heap.Pop(&w.agenda).(event).do()
-	}
+	w.agenda.run(w.now)
 	if w.oracle != nil {
 		w.oracle(w)
 	}
@@ -191,29 +189,6 @@ func (w *world) decide() {
 	}
 }
 
-type event struct {
-	at     float64
-	serial int
-	do     func()
-}
-
-func (w *world) at(t float64, do func()) {
-	w.events++
-	heap.Push(&w.agenda, event{t, w.events, do})
-}
+func (w *world) at(t float64, do func()) { w.agenda.add(t, do) }
 
 func (w *world) after(d float64, do func()) { w.at(w.now+math.Max(d, 0), do) }
-
-type agenda []event
-
-func (a agenda) Len() int { return len(a) }
-func (a agenda) Less(i, j int) bool {
-	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].serial < a[j].serial
-}
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a *agenda) Push(x any)   { *a = append(*a, x.(event)) }
-func (a *agenda) Pop() any {
-	e := (*a)[len(*a)-1]
-	(*a)[len(*a)-1], *a = event{}, (*a)[:len(*a)-1]
-	return e
-}

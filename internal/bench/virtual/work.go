@@ -28,6 +28,7 @@ type job struct {
 	home      *region // where its parts are kept
 	stepsDone int     // in parts
 	data      float64 // see dataBytes
+	row       steps   // see stepsOf
 	stockedIn string
 	crashed   [scenario.MostCrashes]bool
 }
@@ -441,7 +442,7 @@ func (w *world) usage(a *attempt) *schedule.Usage {
 }
 
 func (w *world) end(j *unit) {
-	j.units = []*unit{}
+	j.units, j.row = []*unit{}, nil
 	w.left--
 	t := &w.tasks[j.id.Task]
 	if t.left--; t.left == 0 {

@@ -129,7 +129,7 @@ func (ss *Stocks) clear() (more bool) {
 			if n == 4*sliceSize {
 				return true
 			}
-			j := st.jobs[len(st.jobs)-1]
+			j := st.jobs[len(st.jobs)-1].job
 			ss.s.drop(j)
 			ss.setAside(st, j)
 		}

@@ -29,7 +29,7 @@ type Stocks struct {
 
 type stock struct {
 	region *state.Region
-	jobs   []*state.Job
+	jobs   []entry
 	work   float64
 	hasRun map[uint64]bool // tasks with much software, which it then holds
 	listed bool            // so its relays can take one
@@ -40,6 +40,26 @@ type stock struct {
 	// sorted is how many of them are in order, and judged when their urgency was last looked at.
 	sorted int
 	judged float64
+}
+
+// An entry has what List needs of a job, so that it need not visit each of a very large stock.
+type entry struct {
+	job   *state.Job
+	id    JobID
+	owner *state.User
+	work  float64
+	ready bool
+}
+
+func entryOf(j *state.Job) entry {
+	return entry{j, j.ID.JobID, j.Task.Owner, j.Work(), j.Spots[j.Stock.Index].Absent == 0}
+}
+
+// note takes word that a waiting job's length, or where it is ready, may have changed.
+func (ss *Stocks) note(j *state.Job) {
+	if j.Stock != nil {
+		ss.of(j.Stock).jobs[j.InStock] = entryOf(j)
+	}
 }
 
 // Stocked is a job in a stock.
@@ -68,15 +88,16 @@ func (ss *Stocks) List(region string) []JobID {
 	st.listed, st.work = true, 0
 	maps.DeleteFunc(st.hasRun, func(task uint64, _ bool) bool { return ss.s.tasks[task] == nil })
 	ids := make([]JobID, 0, len(st.jobs))
-	for _, j := range slices.Backward(st.jobs) {
-		if u := j.Task.Owner; j.Spots[st.region.Index].Absent > 0 && g.Now > g.Config.Lease || u.Stocked > g.MostRunning(u) {
-			ss.remove(j)
+	limited := g.Config.MaxRunning > 0 || len(g.Limits) > 0
+	for _, e := range slices.Backward(st.jobs) {
+		if !e.ready && g.Now > g.Config.Lease || limited && e.owner.Stocked > g.MostRunning(e.owner) {
+			ss.remove(e.job)
 		} else {
-			ids = append(ids, j.ID.JobID)
+			ids = append(ids, e.id)
 		}
 	}
-	for _, j := range st.jobs {
-		st.work += j.Work()
+	for _, e := range st.jobs {
+		st.work += e.work
 	}
 	return ids
 }
@@ -95,6 +116,7 @@ func (st *stock) load(more float64) float64 { return (st.work + more) / float64(
 // consider puts a job in the least loaded stock that has room for it, or moves it there from a much fuller one.
 func (ss *Stocks) consider(j *state.Job) {
 	g, u := ss.s.state, j.Task.Owner
+	ss.note(j)
 	ss.owed, ss.paid = max(0, ss.owed-(g.Now-ss.paid)*stockRate), g.Now
 	if !j.Untried || j.Express || g.Now-j.Entered < g.Config.Lease/4 || ss.owed > stockBurst || j.Stock == nil && u.Stocked >= g.MostRunning(u)-u.Running {
 		return
@@ -125,7 +147,7 @@ func (ss *Stocks) consider(j *state.Job) {
 
 func (ss *Stocks) add(j *state.Job, st *stock) {
 	j.Stock, j.InStock = st.region, int32(len(st.jobs))
-	st.jobs, st.work = append(st.jobs, j), st.work+j.Work()
+	st.jobs, st.work = append(st.jobs, entryOf(j)), st.work+j.Work()
 	j.Task.Owner.Stocked++
 }
 
@@ -135,7 +157,7 @@ func (ss *Stocks) remove(j *state.Job) {
 	}
 	st := ss.of(j.Stock)
 	n := len(st.jobs) - 1
-	st.jobs[j.InStock], st.jobs[n].InStock = st.jobs[n], j.InStock
+	st.jobs[j.InStock], st.jobs[n].job.InStock = st.jobs[n], j.InStock
 	st.jobs, st.work, j.Stock = slices.Delete(st.jobs, n, n+1), max(st.work-j.Work(), 0), nil
 	j.Task.Owner.Stocked--
 }

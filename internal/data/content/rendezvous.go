@@ -14,25 +14,46 @@ import (
 // proportional to its weight; and removing one leaves the others' order alone.
 // describe gives a node's unique name and its weight, for which anything below 1 counts as 1.
 func Rendezvous[N any](key uint64, nodes []N, describe func(N) (name string, weight int64)) []N {
-	type scored struct {
-		node  N
-		name  string
-		score float64
-	}
-	scores := make([]scored, len(nodes))
+	scores := make([]scored[N], len(nodes))
 	for i, n := range nodes {
-		name, weight := describe(n)
-		uniform := (float64(mix(Key(name)^mix(key))>>12) + 0.5) / (1 << 52)
-		scores[i] = scored{n, name, -math.Log(uniform) / float64(max(weight, 1))}
+		scores[i] = score(key, n, describe)
 	}
-	slices.SortFunc(scores, func(a, b scored) int {
-		return cmp.Or(cmp.Compare(a.score, b.score), cmp.Compare(a.name, b.name))
-	})
+	slices.SortFunc(scores, scored[N].compare)
 	order := make([]N, len(nodes))
 	for i, s := range scores {
 		order[i] = s.node
 	}
 	return order
+}
+
+// First returns the first node of Rendezvous, or the zero value if there are none.
+func First[N any](key uint64, nodes []N, describe func(N) (name string, weight int64)) N {
+	var best scored[N]
+	for i, n := range nodes {
+		if s := score(key, n, describe); i == 0 || s.compare(best) < 0 {
+			best = s
+		}
+	}
+	return best.node
+}
+
+type scored[N any] struct {
+	node  N
+	name  string
+	score float64
+}
+
+func score[N any](key uint64, n N, describe func(N) (string, int64)) scored[N] {
+	name, weight := describe(n)
+	uniform := (float64(mix(Key(name)^mix(key))>>12) + 0.5) / (1 << 52)
+	return scored[N]{n, name, -math.Log(uniform) / float64(max(weight, 1))}
+}
+
+func (s scored[N]) compare(o scored[N]) int {
+	if s.score != o.score {
+		return cmp.Compare(s.score, o.score)
+	}
+	return cmp.Compare(s.name, o.name)
 }
 
 // Key turns text into a key for Rendezvous.

@@ -68,9 +68,9 @@ func (p *Stager) full(r *state.Region) bool {
 		return len(r.Transfers) >= maxTransfers
 	}
 	var covered float64
-	for i, t := range r.Transfers {
-		if !slices.ContainsFunc(r.Transfers[:i], func(o *state.Transfer) bool { return o.From == t.From }) {
-			covered += min(orderedFrom(r, t.From)/ahead, p.pace(t.From, r))
+	for _, o := range p.sources {
+		if ordered := orderedFrom(r, o); ordered > 0 {
+			covered += min(ordered/ahead, p.pace(o, r))
 		}
 	}
 	return covered >= goodPace

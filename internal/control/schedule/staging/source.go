@@ -138,13 +138,11 @@ func (p *Stager) egressFor(o *state.Source, r *state.Region, value float64) (sha
 }
 
 // orderedFrom is the bytes that r awaits from o, of orders that are moving.
-func orderedFrom(r *state.Region, o *state.Source) (bytes float64) {
-	for _, t := range r.Transfers {
-		if t.From == o {
-			bytes += float64(t.Left)
-		}
+func orderedFrom(r *state.Region, o *state.Source) float64 {
+	if o.Index >= len(r.Paths) {
+		return 0
 	}
-	return bytes
+	return float64(r.Paths[o.Index].Ordered)
 }
 
 // copyable reports whether another region would now send what t is for.

@@ -46,6 +46,7 @@ func enlist(t *state.Transfer, sign int) {
 		r.Path(t.From).Stuck += sign
 	default:
 		r.Ordered, list = r.Ordered+int64(sign)*t.Left, &r.Transfers
+		r.Path(t.From).Ordered += int64(sign) * t.Left
 	}
 	if sign > 0 {
 		*list = append(*list, t)
@@ -75,6 +76,7 @@ func (p *Stager) progress(t *state.Transfer, before, now state.Blocks) {
 	p.Meter(r, 0)
 	p.setState(t, false, nil)
 	r.Ordered, t.Cache.Ordered = r.Ordered+left-t.Left, t.Cache.Ordered+left-t.Left
+	r.Path(t.From).Ordered += left - t.Left
 	t.Left, t.Moved = left, p.Now
 	r.Path(t.From).Sent += float64(max(landed, 0))
 	switch {

@@ -118,23 +118,12 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 		return (r == nil || in == r) && (len(in.Caches) > 0 || j.Spots[in.Index].Lane != nil || s.Now-j.Entered < cachelessLeases*s.Config.Lease)
 	}
 	fits := func(p *Pilot) bool { return need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) }
-	for _, p := range s.away {
-		if s.Now-p.since < awayLeases*s.Config.Lease &&
-			open(p.Shape.Region) && j.novelty(p.Machine.Place) == otherHost && j.Class.Fits(p.Shape) && fits(p.Pilot) {
-			return otherHost
+	found := j.Class.AnyShape(r, func(sh *Shape) bool {
+		if !open(sh.Region) || s.Life(sh) < life {
+			return false
 		}
-	}
-	for _, sh := range j.Class.Shapes {
-		if !open(sh.Region) {
-			continue
-		}
-		hoped := sameHost
-		for host := range sh.hosts {
-			if hoped = max(hoped, j.novelty(spec.Place{Host: host})); hoped == otherHost {
-				break
-			}
-		}
-		for p := range sh.members {
+		hoped := j.hopeOf(sh)
+		for _, p := range sh.members {
 			if most >= hoped {
 				break
 			}
@@ -142,8 +131,28 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 				most = max(most, j.novelty(p.Machine.Place))
 			}
 		}
+		return most == otherHost
+	})
+	if found || slices.ContainsFunc(s.away, func(p away) bool {
+		return s.Now-p.since < awayLeases*s.Config.Lease && open(p.Shape.Region) && j.novelty(p.Machine.Place) == otherHost && j.Class.Fits(p.Shape) && fits(p.Pilot)
+	}) {
+		return otherHost
 	}
 	return most
+}
+
+// hopeOf is the most novelty that a pilot of a shape can have for j.
+func (j *Job) hopeOf(sh *Shape) Novelty {
+	if len(j.Avoid) < min(len(sh.hosts), siteFailures) {
+		return otherHost
+	}
+	hoped := sameHost
+	for host := range sh.hosts {
+		if hoped = max(hoped, j.novelty(spec.Place{Host: host})); hoped == otherHost {
+			break
+		}
+	}
+	return hoped
 }
 
 // Avoids reports whether j failed on p, or on its host, and could run elsewhere.

@@ -19,6 +19,7 @@ type Candidates struct {
 type Candidate struct {
 	Value float64
 	File  *File
+	id    uint64 // the file's, once it is in a list
 }
 
 // leastCandidates is how many files a list keeps, at least, when it has grown to twice as many.
@@ -29,17 +30,17 @@ func (l *Candidates) Add(w Candidate) {
 	if w.Value <= l.Floor {
 		return
 	}
-	l.Files = append(l.Files, w)
+	l.append(w)
 	keep := max(leastCandidates, l.room)
 	heap.Fix(l, len(l.Files)-1)
 	if len(l.Files) < 2*keep {
 		return
 	}
 	slices.SortFunc(l.Files, func(a, b Candidate) int {
-		return cmp.Or(cmp.Compare(a.File.ID, b.File.ID), cmp.Compare(b.Value, a.Value))
+		return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(b.Value, a.Value))
 	})
 	l.Files = slices.CompactFunc(l.Files, func(a, b Candidate) bool { return a.File == b.File })
-	slices.SortStableFunc(l.Files, func(a, b Candidate) int { return cmp.Compare(b.Value, a.Value) })
+	slices.SortFunc(l.Files, func(a, b Candidate) int { return cmp.Or(cmp.Compare(b.Value, a.Value), cmp.Compare(a.id, b.id)) })
 	if len(l.Files) > keep {
 		l.Floor = l.Files[keep].Value
 		l.Files = slices.Delete(l.Files, keep, len(l.Files))
@@ -50,11 +51,15 @@ func (l *Candidates) Len() int { return len(l.Files) }
 
 func (l *Candidates) Less(a, b int) bool {
 	x, y := l.Files[a], l.Files[b]
-	return x.Value > y.Value || x.Value == y.Value && x.File.ID < y.File.ID
+	return x.Value > y.Value || x.Value == y.Value && x.id < y.id
 }
 
 func (l *Candidates) Swap(a, b int) { l.Files[a], l.Files[b] = l.Files[b], l.Files[a] }
-func (l *Candidates) Push(x any)    { l.Files = append(l.Files, x.(Candidate)) }
+func (l *Candidates) Push(x any)    { l.append(x.(Candidate)) }
+
+func (l *Candidates) append(w Candidate) {
+	l.Files = append(l.Files, Candidate{w.Value, w.File, w.File.ID})
+}
 
 func (l *Candidates) Pop() any {
 	l.Files = slices.Delete(l.Files, len(l.Files)-1, len(l.Files))

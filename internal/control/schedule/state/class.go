@@ -115,5 +115,13 @@ func (c *Class) TaggedBy(sh *Shape) bool {
 
 // FitsIn reports whether some pilot of r could run the class.
 func (c *Class) FitsIn(r *Region) bool {
-	return slices.ContainsFunc(c.Shapes, func(sh *Shape) bool { return sh.Region == r && sh.Pilots > 0 })
+	return c.AnyShape(r, func(sh *Shape) bool { return sh.Pilots > 0 })
+}
+
+// AnyShape reports whether one of the shapes that the class fits in r, or anywhere if r is nil, passes a test.
+func (c *Class) AnyShape(r *Region, test func(*Shape) bool) bool {
+	if r == nil {
+		return slices.ContainsFunc(c.Shapes, test)
+	}
+	return slices.ContainsFunc(r.shapes, func(sh *Shape) bool { return c.Fits(sh) && test(sh) })
 }

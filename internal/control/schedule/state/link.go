@@ -50,6 +50,7 @@ type Source struct {
 type Path struct {
 	Sent, Asked float64 // bytes, lately
 	Stuck       int     // transfers
+	Ordered     int64   // bytes still to come, of the transfers that are moving
 	Candidates  Candidates
 }
 

@@ -26,6 +26,7 @@ type Pilot struct {
 	IsFresh    bool
 	Offer      *offer
 	inOffer    int
+	inShape    int
 	site       *siteLink
 	uploads    gauge
 }

@@ -19,7 +19,7 @@ type Shape struct {
 	Potential int  // pilots that factories could start
 	Factories int  // those factories
 	Stale     bool // a pilot has left since its limits were worked out
-	members   map[*Pilot]struct{}
+	members   []*Pilot
 	hosts     map[string]int
 }
 
@@ -53,7 +53,7 @@ func (s *Grid) ReviewLimits() {
 		for _, sh := range r.shapes {
 			if sh.Stale && sh.Potential == 0 && len(sh.members) <= maxReviewed {
 				sh.limits, sh.Stale = limits{}, false
-				for p := range sh.members {
+				for _, p := range sh.members {
 					sh.Widen(LimitsOf(p.Machine))
 				}
 				s.Version++
@@ -83,7 +83,7 @@ func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
 	}
 	sh := r.shapeByKey[key]
 	if sh == nil {
-		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags), hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
+		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags), hosts: map[string]int{}}
 		r.shapeByKey[key] = sh
 		r.shapes = append(r.shapes, sh)
 		for _, c := range s.classList {
@@ -101,7 +101,7 @@ func (s *Grid) JoinShape(p *Pilot) *Shape {
 	m := p.Machine
 	r := s.Region(m.Region)
 	sh := s.Shape(r, m)
-	sh.members[p] = struct{}{}
+	p.inShape, sh.members = len(sh.members), append(sh.members, p)
 	sh.Widen(LimitsOf(m))
 	sh.Pilots++
 	s.Version++
@@ -114,7 +114,9 @@ func (s *Grid) JoinShape(p *Pilot) *Shape {
 // LeaveShape undoes JoinShape.
 func (s *Grid) LeaveShape(p *Pilot) {
 	sh, host := p.Shape, p.Machine.Host
-	delete(sh.members, p)
+	n := len(sh.members) - 1
+	sh.members[p.inShape], sh.members[n].inShape = sh.members[n], p.inShape
+	sh.members = slices.Delete(sh.members, n, n+1)
 	sh.Stale = true
 	s.countShape(sh, -1)
 	sh.free(-p.Free.Cores)
@@ -219,17 +221,14 @@ const supplyLeases = 60
 
 // FitsSteady reports whether r, or any region if it is nil, has or could start a machine for j that is never reclaimed.
 func (s *Grid) FitsSteady(j *Job, r *Region) bool {
-	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
-		in := sh.Region
+	return j.Class.AnyShape(r, func(sh *Shape) bool {
 		switch {
-		case sh.Site != nil, r != nil && in != r, !sh.HasRoom(j), !sh.HasTime(j, s.Now):
-			return false
-		case !s.Feedable(j, in):
+		case sh.Site != nil, !sh.HasRoom(j), !sh.HasTime(j, s.Now), !s.Feedable(j, sh.Region):
 			return false
 		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
 		}
-		for p := range sh.members {
+		for _, p := range sh.members {
 			if j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
 				return true
 			}

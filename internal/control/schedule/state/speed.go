@@ -240,15 +240,9 @@ func (s *Grid) TooSlow(j *Job, p *Pilot) bool {
 
 // HasBetter reports whether r has a machine for j, busy or not, that is not slow.
 func (s *Grid) HasBetter(j *Job, r *Region) bool {
-	for _, sh := range j.Class.Shapes {
-		if sh.Region != r || s.Life(sh) < j.Need.Life {
-			continue
-		}
-		for p := range sh.members {
-			if !s.Slow(p) && j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) && j.novelty(p.Machine.Place) == otherHost {
-				return true
-			}
-		}
-	}
-	return false
+	return j.Class.AnyShape(r, func(sh *Shape) bool {
+		return s.Life(sh) >= j.Need.Life && slices.ContainsFunc(sh.members, func(p *Pilot) bool {
+			return !s.Slow(p) && j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) && j.novelty(p.Machine.Place) == otherHost
+		})
+	})
 }
