@@ -42,8 +42,10 @@ func (m *Matcher) Match(bind func(*state.Job, *state.Pilot)) (more bool) {
 			}
 		}
 		for _, p := range r.Fresh[:served] {
-			p.IsFresh = false
-			if !p.Gone && p.Free.Cores > 0 && p.Reserved == nil {
+			if p.IsFresh = false; p.Again {
+				p.Again = false
+				m.Refresh(p)
+			} else if !p.Gone && p.Free.Cores > 0 && p.Reserved == nil {
 				m.JoinOffer(p)
 			}
 		}
@@ -64,6 +66,13 @@ func (m *Matcher) matchBoard(r *state.Region, t state.Tier, bind func(*state.Job
 	}
 }
 
+// Thousands of pilots may have cores left and no memory for them. In a region with over fewOffers, one such pilot
+// asks for all of its shape. They differ in time, disk and host, so each asks for itself once in crampedTurns.
+const (
+	fewOffers    = 32
+	crampedTurns = 61
+)
+
 // matchOffers serves r's idle pilots whose network is full, or the others.
 func (m *Matcher) matchOffers(r *state.Region, t state.Tier, congested bool, bind func(*state.Job, *state.Pilot)) {
 	b := &r.Boards[t]
@@ -71,13 +80,20 @@ func (m *Matcher) matchOffers(r *state.Region, t state.Tier, congested bool, bin
 		return
 	}
 	r.PruneOffers()
+	var spurned []*state.Shape // whose cramped pilots no job would have make room
 	for _, o := range r.Offers {
 		for misses := 0; o.Congested == congested && misses < min(len(o.Pilots), 2) && b.Root != nil; {
 			o.Turn++
 			p := o.Pilots[o.Turn%len(o.Pilots)]
-			m.serve(p, t, bind)
-			if p.Offer != nil {
-				misses++
+			cramped := o.Turn%crampedTurns != 0 && len(r.Offers) > fewOffers && o.Cramped(b)
+			if cramped && slices.Contains(spurned, p.Shape) {
+				break
+			}
+			if m.serve(p, t, bind); p.Offer == nil {
+				continue
+			}
+			if misses++; cramped {
+				spurned = append(spurned, p.Shape)
 			}
 		}
 	}
@@ -132,8 +148,8 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	if b.Root == nil {
 		return nil
 	}
-	takes := func(j *state.Job) bool { return (j.Reserved == nil || j.Need.Fits(p.Free)) && m.Takes(p, j) }
-	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
+	takes := func(j *state.Job) bool { return m.Takes(p, j) }
+	q := &state.Query{Free: m.Vacant(p), Spare: p.Free, Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
 	var band state.Band
 	if t != state.UrgentTier {
 		band = m.PilotBand(p)
@@ -159,9 +175,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	if !m.reserves(first, t, m.Now-l.Starved) {
 		return b.First(q)
 	}
-	p.Reserved, first.Reserved, r.Reserving = first, p, append(r.Reserving, p)
-	m.Charge(first.Task.Owner, 0, first.Need.Cores)
-	m.LeaveOffer(p)
+	m.Reserve(p, first)
 	return nil
 }
 
@@ -203,7 +217,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 
 // MostUrgent returns the most urgent job that could have p if it were empty, of those that are first on their boards.
 func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
-	takes := func(j *state.Job) bool { return j.Reserved == nil && m.Takes(p, j) }
+	takes := func(j *state.Job) bool { return m.Takes(p, j) }
 	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes, Choosy: m.Slow(p)}
 	for _, t := range []state.Tier{state.UrgentTier, state.CriticalTier} {
 		if j := p.Shape.Region.Boards[t].First(q); j != nil && (best == nil || j.Urgency > best.Urgency) {

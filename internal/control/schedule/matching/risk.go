@@ -92,17 +92,18 @@ func (m *Matcher) awaitsPilots(j *state.Job) bool {
 	return j.Task.Submitted < 0 && m.Now < m.Config.Lease
 }
 
-// mayRunSteady reports whether a shape's machines are never reclaimed, have time left for j, and are where j's inputs are or may be the first to arrive.
-func (m *Matcher) mayRunSteady(j *state.Job, sh *state.Shape) bool {
-	r := sh.Region
+// mayRunSteady reports whether r has machines that are never reclaimed and have time left for j, and is where j's inputs are or may be the first to arrive.
+func (m *Matcher) mayRunSteady(j *state.Job, r *state.Region) bool {
 	near := j.Spots[r.Index].Lack == 0 || j.Streamed == r || j.Home == nil
-	return sh.Site == nil && sh.Pilots > 0 && near && sh.HasRoom(j) && sh.HasTime(j, m.Now) && !j.Spots[r.Index].Avoided
+	return near && !j.Spots[r.Index].Avoided && j.Class.AnyShape(r, func(sh *state.Shape) bool {
+		return sh.Site == nil && sh.Pilots > 0 && sh.HasRoom(j) && sh.HasTime(j, m.Now)
+	})
 }
 
 // steadySlotIdles reports whether a machine that is never reclaimed could start j now. It is not waited for beyond a lease, in case it will not.
 func (m *Matcher) steadySlotIdles(j *state.Job) bool {
-	return m.Now-j.Entered < m.Config.Lease && slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool {
-		return m.mayRunSteady(j, sh) && m.SteadyFreeFor(j, sh.Region) >= j.Need.Cores
+	return m.Now-j.Entered < m.Config.Lease && slices.ContainsFunc(m.Regions, func(r *state.Region) bool {
+		return m.mayRunSteady(j, r) && m.SteadyFreeFor(j, r) >= j.Need.Cores
 	})
 }
 
@@ -115,8 +116,8 @@ func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 	if length < SaveLeases*m.Config.Lease {
 		return 0
 	}
-	for _, sh := range j.Class.Shapes {
-		if r := sh.Region; m.mayRunSteady(j, sh) {
+	for _, r := range m.Regions {
+		if m.mayRunSteady(j, r) {
 			// It may be the last of those that find no free core there.
 			work := r.Unsaved
 			if j.Home != r { // r counts only its own jobs

@@ -199,6 +199,7 @@ func (s *Steward) Wanted(v *state.Run) bool {
 			q.Free.Resources = q.Free.Plus(1, other.Job.Need.Resources)
 		}
 	}
+	q.Spare = q.Free
 	for t := range state.Tiers {
 		if t == state.UrgentTier+1 {
 			q.Free.Band = s.PilotBand(p)

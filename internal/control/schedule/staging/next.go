@@ -39,11 +39,14 @@ const stagePeriod = 0.015
 
 // fillLinks gives each link its next orders. The regions with least work choose first.
 func (p *Stager) fillLinks() {
+	later := p.Now > p.metered
 	p.meterPaths()
 	var needy []*state.Region
 	for _, r := range p.Regions {
 		p.Meter(r, 0)
-		p.watch(r)
+		if later {
+			p.watch(r)
+		}
 		if p.Planned() && len(r.Caches) > 0 && !p.full(r) && (p.Now >= r.RestUntil || len(r.Due) > 0) {
 			needy = append(needy, r)
 		}

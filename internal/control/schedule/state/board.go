@@ -26,16 +26,17 @@ type Seat struct {
 	Left, Right *Seat
 }
 
-// A lane is a seat's jobs of one class, in a heap by rank.
+// A lane is a seat's jobs of one class, in a heap by rank. Those for which a pilot is making room have lanes of their own, since there may be thousands.
 type lane struct {
-	Seat   *Seat
-	class  *Class
-	life   float32 // that they need
-	region int
-	at     int // in its seat
-	head   post
-	least  Size // may be less than any job's need, since removals do not raise it
-	Posts  []post
+	Seat     *Seat
+	class    *Class
+	life     float32 // that they need
+	reserved bool
+	region   int
+	at       int // in its seat
+	head     post
+	least    Size // may be less than any job's need, since removals do not raise it
+	Posts    []post
 	// Starved is since when narrower jobs have been overtaking it; 0 if they have not.
 	Starved float64
 }
@@ -65,11 +66,13 @@ func (p post) Before(q post) bool {
 
 // Add posts j, which must not be posted in the board's region.
 func (b *board) Add(j *Job, region int, rank float64) {
-	st := cmp.Or(b.anyone, j.Task.Owner).seat(b)
-	at := slices.IndexFunc(st.Lanes, func(l *lane) bool { return l.class == j.Class && l.life == j.Need.Life && l.least.Band == j.Need.Band })
+	st, reserved := cmp.Or(b.anyone, j.Task.Owner).seat(b), j.Reserved != nil
+	at := slices.IndexFunc(st.Lanes, func(l *lane) bool {
+		return l.class == j.Class && l.life == j.Need.Life && l.reserved == reserved && l.least.Band == j.Need.Band
+	})
 	if at < 0 {
 		at = len(st.Lanes)
-		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, region: region, at: at, least: nothing()})
+		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, reserved: reserved, region: region, at: at, least: nothing()})
 		if at == 0 {
 			st.Share, st.Own = st.User.Share, j.Need
 			b.Root = b.Root.insert(st)
@@ -81,7 +84,7 @@ func (b *board) Add(j *Job, region int, rank float64) {
 	l.fix(len(l.Posts) - 1)
 	if least := l.least.Least(j.Need); least != l.least {
 		l.least = least
-		st.summarize()
+		st.setOwn(st.Own.Least(least))
 	}
 }
 
@@ -157,7 +160,9 @@ func (l *lane) set(i int, p post) {
 
 // A query describes a pilot's free part to a board.
 type Query struct {
-	Free  Size
+	Free Size
+	// Spare is what a job must also fit if another pilot is making room for it.
+	Spare Size
 	Shape *Shape
 	User  *User           // the only one that it serves, if set
 	Takes func(*Job) bool // a last check, which few jobs fail
@@ -204,7 +209,7 @@ func (st *Seat) best(q *Query) *Job {
 		if best.Job != nil && best.Before(l.head) {
 			break
 		}
-		if !l.least.Fits(q.Free) || !l.class.TaggedBy(q.Shape) {
+		if !l.fits(&l.least, q) || !l.class.TaggedBy(q.Shape) {
 			continue
 		}
 		if p := l.first(q); p.Job != nil && (best.Job == nil || p.Before(best)) {
@@ -214,6 +219,10 @@ func (st *Seat) best(q *Query) *Job {
 	return best.Job
 }
 
+func (l *lane) fits(need *Size, q *Query) bool {
+	return (!l.reserved || need.Fits(q.Spare)) && need.Fits(q.Free)
+}
+
 // first returns the head of the lane or, if that lacks disk or time, some other job that fits.
 // A search that finds none tightens the lane's summary, so that it is not repeated.
 func (l *lane) first(q *Query) post {
@@ -221,7 +230,7 @@ func (l *lane) first(q *Query) post {
 	const few = 4
 	refused := 0
 	for _, p := range l.Posts {
-		if p.Job.Need.Fits(q.Free) {
+		if l.fits(&p.Job.Need, q) {
 			if q.Takes(p.Job) {
 				return p
 			}
@@ -244,6 +253,10 @@ func (st *Seat) summarize() {
 	for _, l := range st.Lanes {
 		own = own.Least(l.least)
 	}
+	st.setOwn(own)
+}
+
+func (st *Seat) setOwn(own Size) {
 	if own != st.Own {
 		st.Own = own
 		st.Board.Root.refresh(st)
@@ -340,6 +353,21 @@ const (
 func (b *board) Tier() Tier { return Tier(b.index) % Tiers }
 
 func (t Tier) byRankAlone() bool { return t == CriticalTier || t == SurplusTier }
+
+// reserve has p, or no pilot if it is nil, make room for j.
+func (j *Job) reserve(p *Pilot) {
+	j.Reserved = p
+	for region, sp := range j.Spots {
+		if l := sp.Lane; l != nil {
+			rank := l.Posts[sp.Pos].rank
+			l.Remove(j)
+			l.Seat.Board.Add(j, region, rank)
+			if now := j.Spots[region].Lane; len(now.Posts) == 1 {
+				now.Starved = l.Starved
+			}
+		}
+	}
+}
 
 // Rerank moves j within the lane.
 func (l *lane) Rerank(j *Job, rank float64) {

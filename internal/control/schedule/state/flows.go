@@ -30,7 +30,14 @@ func (b Band) Levels() (levels balance.Levels) {
 }
 
 // Within reports whether an offer covers b.
-func (b Band) Within(offer Band) bool { return offer == Band{} || b.Least(offer) == b }
+func (b Band) Within(offer Band) bool {
+	for i := range b {
+		if b[i] > offer[i] {
+			return false
+		}
+	}
+	return true
+}
 
 // Least returns the band that two offers both take. Of two jobs' bands, it is within every offer that either is.
 func (b Band) Least(o Band) Band {

@@ -24,6 +24,7 @@ type Pilot struct {
 	Congested  bool             // its network is full, so it gets work last
 	Pace       Pace
 	IsFresh    bool
+	Again      bool // it stays so, since Match may have passed it by
 	Offer      *offer
 	inOffer    int
 	inShape    int
@@ -94,6 +95,11 @@ func (s *Grid) JoinOffer(p *Pilot) {
 	o.Pilots = append(o.Pilots, p)
 }
 
+// Cramped reports whether o's pilots serve anyone, and have room for no job of a board.
+func (o *offer) Cramped(b *board) bool {
+	return o.only == nil && !b.Root.Below.Slot().Within(o.slot)
+}
+
 // LeaveOffer undoes JoinOffer, if it was called.
 func (s *Grid) LeaveOffer(p *Pilot) {
 	o := p.Offer
@@ -117,15 +123,22 @@ func (r *Region) PruneOffers() {
 	})
 }
 
+// Reserve has p take nothing else until j fits.
+func (s *Grid) Reserve(p *Pilot, j *Job) {
+	r := p.Shape.Region
+	j.reserve(p)
+	p.Reserved, r.Reserving = j, append(r.Reserving, p)
+	s.Charge(j.Task.Owner, 0, j.Need.Cores)
+	s.LeaveOffer(p)
+}
+
 // Unreserve frees the pilot that is making room for j, if there is one.
 func (s *Grid) Unreserve(j *Job) {
 	if p := j.Reserved; p != nil {
-		p.Reserved, j.Reserved = nil, nil
+		j.reserve(nil)
+		p.Reserved, p.Again = nil, p.IsFresh
 		s.Charge(j.Task.Owner, 0, -j.Need.Cores)
 		s.Refresh(p)
-		if !p.Gone {
-			p.Shape.Region.Stir() // in case Match has already passed the pilot by
-		}
 	}
 }
 
@@ -168,7 +181,7 @@ func (s *Grid) SteadyFreeFor(j *Job, r *Region) int {
 		if free <= 0 {
 			break
 		}
-		if o.shape.Site == nil && (o.only != nil && o.only != j.Task.Owner || !j.Class.Fits(o.shape) ||
+		if o.shape.Site == nil && (!j.Class.Slot.Within(o.slot) || o.only != nil && o.only != j.Task.Owner || !j.Class.Fits(o.shape) ||
 			!slices.ContainsFunc(o.Pilots[:min(len(o.Pilots), sampled)], fits)) {
 			free -= o.slot.Cores * len(o.Pilots)
 		}
