@@ -84,6 +84,7 @@ type Plan struct {
 
 	groups  []*Group
 	byKey   map[groupKey]*Group
+	sample  sample
 	version int
 	parts   []float64 // of one group
 }
@@ -164,9 +165,6 @@ func (p *Plan) share(g *Group) (least Cost) {
 	return least
 }
 
-// maxGroups is how many groups stand for all of them in one pass.
-const maxGroups = 8192
-
 // Shape is the plan's weights.
 type Shape struct {
 	Stiffness float64 // how fast a region's demand falls as it would finish later than the average
@@ -208,11 +206,19 @@ func (p *Plan) Improve(s Shape, lead float64) {
 			m.size = math.Log(max(m.Cores, 1e-3))
 		}
 		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
-		r.toll = cmp.Or(r.toll, p.UsualToll)
+		r.toll = cmp.Or(r.toll, Amount(p.UsualToll))
 		r.toll *= math.Exp(r.tollStep.toward(math.Log(p.UsualToll/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
 	}
 	p.chargePipes(s, lead)
 	p.version++
+}
+
+// Amount returns x, or 0 if that is negative, infinite or no number. A sum that took in either of the last would never lose it.
+func Amount(x float64) float64 {
+	if x > 0 && x <= math.MaxFloat64 {
+		return x
+	}
+	return 0
 }
 
 // A stride is a price's last change. It grows while the price moves one way and halves when it turns, since the
@@ -220,7 +226,11 @@ func (p *Plan) Improve(s Shape, lead float64) {
 type stride float64
 
 // toward returns the next change of a price that is so far from where the last pass would put it.
+// If that is no number the price stays, since every later pass begins from it.
 func (s *stride) toward(gap, least, most float64) float64 {
+	if Amount(math.Abs(gap)) == 0 {
+		gap = 0
+	}
 	size := math.Abs(float64(*s)) / 2
 	if gap*float64(*s) > 0 {
 		size *= 2.5
@@ -233,7 +243,7 @@ func (s *stride) toward(gap, least, most float64) float64 {
 func (p *Plan) divide() (work, unavoidable float64) {
 	for i := range p.Regions {
 		r := &p.Regions[i]
-		r.bytes, r.Incoming = 0, 0
+		r.bytes, r.Incoming, r.Running = 0, 0, Amount(r.Running)
 		for kind := range r.Markets {
 			r.Markets[kind].Work = 0
 		}
@@ -241,14 +251,12 @@ func (p *Plan) divide() (work, unavoidable float64) {
 			r.Pipes[k].bytes = 0
 		}
 	}
-	every := len(p.groups)/maxGroups + 1
-	for at := p.version % every; at < len(p.groups); at += every {
-		g := p.groups[at]
+	for g, times := range p.sample.of(p.groups) {
 		least := p.share(g)
 		if least == Impossible {
 			continue
 		}
-		w := max(g.Work, 0) * float64(every)
+		w := Amount(g.Work) * times
 		work += w
 		if least != Free {
 			unavoidable += w * bytesOf(least)

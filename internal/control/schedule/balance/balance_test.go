@@ -67,3 +67,50 @@ func TestWorkThatNeedsScarceCoresFollowsThemAndOtherWorkMakesRoom(t *testing.T) 
 		t.Errorf("a copy to the steady cores gains %g", gain)
 	}
 }
+
+func TestThePlanRecoversFromWhatIsNoNumber(t *testing.T) {
+	for name, input := range map[string]func(*Plan) *float64{
+		"running work":   func(p *Plan) *float64 { return &p.Regions[0].Running },
+		"waiting work":   func(p *Plan) *float64 { return &p.groups[0].Work },
+		"a link's rate":  func(p *Plan) *float64 { return &p.Regions[0].Rate },
+		"cores":          func(p *Plan) *float64 { return &p.Regions[0].Markets[AnyCore].Cores },
+		"steady cores":   func(p *Plan) *float64 { return &p.Regions[0].Markets[Steady].Cores },
+		"a pipe's bytes": func(p *Plan) *float64 { return &p.Regions[0].Pipes[Serving].Owed },
+	} {
+		for _, bad := range []float64{math.NaN(), math.Inf(1)} {
+			r := Region{Markets: [Markets]Market{AnyCore: {Cores: 10}, Steady: {Cores: 5}}, Pipes: [Pipes]Pipe{Serving: {Rate: 1e4}}, Rate: 1e4}
+			p := &Plan{Regions: []Region{r, r}}
+			p.Move(nil, Kind{Steady: true, Levels: Levels{Read: 8}}, []Cost{Free, CostOf(100)}, 1000)
+			settle := func() (mean float64) {
+				for pass := range 400 {
+					if p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1); pass >= 100 {
+						mean += p.Regions[1].Incoming / 300
+					}
+				}
+				return mean
+			}
+			want, good := settle(), *input(p)
+			*input(p) = bad
+			settle()
+			*input(p) = good
+			if got := settle(); !(math.Abs(got/want-1) < 0.1) {
+				t.Errorf("after %g in %s, the empty region gets %g core-seconds, want %g", bad, name, got, want)
+			}
+		}
+	}
+}
+
+func TestEachPassSeesAboutAllTheWorkOfVeryManyGroups(t *testing.T) {
+	r := Region{Markets: cores(1000), Rate: 1e30}
+	p := &Plan{Regions: []Region{r, r, r}}
+	const jobs = 60_000
+	for i := range jobs / 2 {
+		p.Move(nil, Kind{}, []Cost{Free, Free, Free}, 1)
+		p.Move(nil, Kind{}, []Cost{Free, Cost(1 + i%200), Cost(1 + i/200)}, 1)
+	}
+	for range 8 {
+		if p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1); math.Abs(3000*p.Horizon/jobs-1) > 0.02 {
+			t.Fatalf("a pass saw %.0f core-seconds, of %d", 3000*p.Horizon, jobs)
+		}
+	}
+}

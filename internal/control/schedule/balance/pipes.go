@@ -90,7 +90,7 @@ func (p *Plan) chargePipes(s Shape, lead float64) {
 			pipe.Load = (pipe.bytes + pipe.Owed) / pipe.Rate / horizon
 			price := fullPrice * s.Stiffness * max(r.Markets[AnyCore].Cores, 1) / pipe.Rate * math.Pow(min(max(pipe.Load, 0.2), 2), steepness)
 			if pipe.price == 0 {
-				pipe.price = price
+				pipe.price = Amount(price)
 			}
 			pipe.price *= math.Exp(pipe.step.toward(math.Log(price/pipe.price), 0.002, 0.5))
 		}

@@ -150,8 +150,8 @@ func (s *Grid) Width(j *Job) float64 {
 // Estimate works out j's lengths and urgency afresh. The caller keeps the sums that they are part of.
 func (s *Grid) Estimate(j *Job) {
 	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
-	length := max(whole*float64(j.Share), float64(j.AtLeast))
-	j.Whole, j.Length = float32(whole), float32(max(forecast.Left(length, j.Done), 1e-3))
+	length := balance.Amount(max(whole*float64(j.Share), float64(j.AtLeast)))
+	j.Whole, j.Length = float32(whole), float32(max(balance.Amount(forecast.Left(length, j.Done)), 1e-3))
 	urgency := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, max(length, 1e-3), j.Done)
 	switch {
 	case j.Divisible():
@@ -225,6 +225,7 @@ func (s *Grid) Review(v *Run) {
 }
 
 func (v *Run) setLeft(left float64) {
+	left = balance.Amount(left)
 	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
 	v.Left = left
 }
