@@ -6,6 +6,8 @@ linters:
   enable: [bodyclose, copyloopvar, errorlint, gochecknoglobals, gochecknoinits, misspell, nilerr, unconvert, usestdlibvars]
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - {linters: [gochecknoglobals], source: 'lazy\.Regexp\('}
 formatters:
   enable: [gofmt]
 issues:

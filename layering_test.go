@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 )
@@ -17,15 +18,15 @@ import (
 const decisions = `^internal/control/(queue|catalog|health|record|retry|split|stock|schedule(/.*)?|replica/core)$|^internal/site/(job/pace|pilot/custody)$|^internal/platform/outlier$`
 
 type goPackage struct {
-	ImportPath, Dir, Doc string
-	GoFiles, Imports     []string
+	ImportPath, Dir, Doc   string
+	GoFiles, Imports, Deps []string
 }
 
 // A module is every package of tess, less its tests.
 type module []goPackage
 
 func listModule(t *testing.T) (all module) {
-	out, err := exec.Command("go", "list", "-json=ImportPath,Dir,Doc,GoFiles,Imports", "./...").Output()
+	out, err := exec.Command("go", "list", "-json=ImportPath,Dir,Doc,GoFiles,Imports,Deps", "./...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -87,6 +88,17 @@ func TestLayering(t *testing.T) {
 				if banned.MatchString(imported) && !strings.HasSuffix(p.ImportPath, "test") {
 					t.Errorf("%s imports %s, but %s", p.ImportPath, imported, rule.why)
 				}
+			}
+		}
+	}
+}
+
+// A supervisor leaves from its package's init, which Go would put after nearly all others if it needed these.
+func TestASandboxStartsBeforeMostPackages(t *testing.T) {
+	for _, p := range listModule(t).packages(t, `^internal/site/sandbox$`) {
+		for _, late := range []string{"net", "os/exec"} {
+			if slices.Contains(p.Deps, late) {
+				t.Errorf("%s depends on %s", p.ImportPath, late)
 			}
 		}
 	}

@@ -3,9 +3,9 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"path"
-	"slices"
 	"strings"
+
+	"example.org/tess/api/softwarepath"
 )
 
 // MaxPacks is how many packs one tree may lie in.
@@ -22,28 +22,15 @@ const (
 // PythonFolder is where a virtual environment's tree holds the Python that it was made from.
 const PythonFolder = ".tess-python"
 
-// CheckSoftwarePaths is CheckSoftwarePath for software and for its Python, if it has one. Neither may lie in the other.
+// CheckSoftwarePaths is softwarepath.Check for software and for its Python, if it has one. Neither may lie in the other.
 func CheckSoftwarePaths(at, python string) error {
 	if python == "" {
-		return CheckSoftwarePath(at)
+		return softwarepath.Check(at)
 	}
 	if strings.HasPrefix(at+"/", python+"/") || strings.HasPrefix(python, at+"/") {
 		return fmt.Errorf("software cannot be shown at %s, since its Python is at %s", at, python)
 	}
-	return cmp.Or(CheckSoftwarePath(at), CheckSoftwarePath(python))
-}
-
-// CheckSoftwarePath refuses a path at which no job could be shown software.
-func CheckSoftwarePath(at string) error {
-	if !path.IsAbs(at) || path.Clean(at) != at || len(at) > 1024 || strings.ContainsAny(at, ":,\x00\n") {
-		return fmt.Errorf("software cannot be shown at %.200q: that must be a clean absolute path, without colons or commas", at)
-	}
-	top, _, _ := strings.Cut(at[1:], "/")
-	if slices.Contains([]string{"proc", "sys", "dev", "etc", "job", "job-image", "job-gpu"}, top) ||
-		slices.Contains([]string{"/", "/usr", "/bin", "/sbin", "/lib", "/lib64", "/tmp", "/var", "/var/tmp"}, at) {
-		return fmt.Errorf("software cannot be shown at %s, which jobs need for themselves", at)
-	}
-	return nil
+	return cmp.Or(softwarepath.Check(at), softwarepath.Check(python))
 }
 
 // Ref names the software as NAME@VERSION.

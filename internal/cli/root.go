@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/garbage"
 )
 
 // Groups of commands in the help.
@@ -88,6 +89,9 @@ func noteRun(c *cobra.Command, ran *bool) {
 		c.Args = cobra.MatchAll(c.Args, refuseURLs)
 		c.RunE = func(cmd *cobra.Command, args []string) error {
 			*ran = true
+			if cmd.Name() != "pilot" { // whose memory is borrowed
+				garbage.Allow(garbage.Usual)
+			}
 			return run(cmd, args)
 		}
 	} else if c.HasParent() && !c.Runnable() {

@@ -21,6 +21,7 @@ import (
 	"example.org/tess/internal/control/userapi"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/garbage"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/web"
 )
@@ -99,6 +100,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})
 	dispatcher.Mount(handle)
+	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{
@@ -142,7 +144,6 @@ func Run(ctx context.Context, n *node.Node) error {
 						auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() })
 					},
 					archive.Lead,
-					func(ctx context.Context) { spaceCollections(ctx, dispatcher.Attempts) },
 					func(ctx context.Context) { rewindTime(ctx, log) },
 					disk.lead,
 					stores.lead,

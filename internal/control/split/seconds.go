@@ -1,10 +1,10 @@
 package split
 
 import (
-	"regexp"
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/lazy"
 	"example.org/tess/internal/syntax/glob"
 )
 
@@ -13,7 +13,7 @@ const maxSecondInputs = 16
 // MaxCommonFiles bounds the files of all of a task's --with.
 const MaxCommonFiles = 1000
 
-var secondName = regexp.MustCompile(`^[A-Za-z_]\w{0,63}$`)
+var secondName = lazy.Regexp(`^[A-Za-z_]\w{0,63}$`)
 
 // checkSeconds holds the rules of --with and --friend that need no files.
 func checkSeconds(spec *api.TaskSpec) error {
@@ -28,7 +28,7 @@ func checkSeconds(spec *api.TaskSpec) error {
 		name := s.GetName()
 		inArgs := func(j *api.JobSpec) bool { return uses(j.GetArgs(), "{"+name+"}") }
 		switch {
-		case !secondName.MatchString(name):
+		case !secondName().MatchString(name):
 			return invalid("%.100q cannot name a second input: use up to 64 letters, digits and _", name)
 		case slices.Contains(append(reserved(), "first", "last", api.SeedName), name):
 			return invalid("{%s} already has a meaning: choose another name", name)

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.org/tess/api"
+	"example.org/tess/api/softwarepath"
 )
 
 // bindAll binds each folder at the path that is its key, and lists those paths.
@@ -53,7 +53,7 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 			above = resolved
 		}
 	}
-	if err := api.CheckSoftwarePath(target); err != nil {
+	if err := softwarepath.Check(target); err != nil {
 		return nil, err
 	}
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })

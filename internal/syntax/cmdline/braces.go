@@ -1,12 +1,13 @@
 package cmdline
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/agnivade/levenshtein"
 	"mvdan.cc/sh/v3/syntax"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // A Brace is a name in braces, which may be meant as a placeholder.
@@ -18,38 +19,38 @@ type Brace struct {
 }
 
 var (
-	braced = regexp.MustCompile(`\{([^{}\n]+)\}`)
-	name   = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+	braced = lazy.Regexp(`\{([^{}\n]+)\}`)
+	name   = lazy.Regexp(`^[A-Za-z_]\w*$`)
 	// formatted is a name with a format that is of no use in YAML, and nested has placeholders inside further braces.
-	formatted = regexp.MustCompile(`^[A-Za-z_]\w*:(0\d+|[-+]?\d*(\.\d+)?[defg])$`)
-	nested    = regexp.MustCompile(`\{([^{}\n]*(\{\w+\}[^{}\n]*)+)\}`)
+	formatted = lazy.Regexp(`^[A-Za-z_]\w*:(0\d+|[-+]?\d*(\.\d+)?[defg])$`)
+	nested    = lazy.Regexp(`\{([^{}\n]*(\{\w+\}[^{}\n]*)+)\}`)
 	// These tell an argument or a file's name from code, and from a title such as p_{T}.
-	isPlain     = regexp.MustCompile(`^[\w{}./=:,+-]+$`)
-	startsValue = regexp.MustCompile(`(^|[=/]|^-[A-Za-z])$`)
-	endsPath    = regexp.MustCompile(`^[\w{}-]*(\.\w|/)`)
-	endsSymbol  = regexp.MustCompile(`(\^|((^|[^\w-])[A-Za-z]{1,2}|#[A-Za-z]+|\^\{[^{}]*\})_)$`)
-	endsFile    = regexp.MustCompile(`^[\w{}/-]*\.\w`)
-	inMacroCall = regexp.MustCompile(`\.(C|cxx|cc|cpp)\+*\(([^(){}]*,|\{\w+\},)* ?"?$`)
-	endsMacro   = regexp.MustCompile(`[#\\][A-Za-z]+(\[\d+\]|\{[^{}]*\})?$`)
-	runsSed     = regexp.MustCompile(`(^|[\s/;|&(])sed(\s|$)`)
+	isPlain     = lazy.Regexp(`^[\w{}./=:,+-]+$`)
+	startsValue = lazy.Regexp(`(^|[=/]|^-[A-Za-z])$`)
+	endsPath    = lazy.Regexp(`^[\w{}-]*(\.\w|/)`)
+	endsSymbol  = lazy.Regexp(`(\^|((^|[^\w-])[A-Za-z]{1,2}|#[A-Za-z]+|\^\{[^{}]*\})_)$`)
+	endsFile    = lazy.Regexp(`^[\w{}/-]*\.\w`)
+	inMacroCall = lazy.Regexp(`\.(C|cxx|cc|cpp)\+*\(([^(){}]*,|\{\w+\},)* ?"?$`)
+	endsMacro   = lazy.Regexp(`[#\\][A-Za-z]+(\[\d+\]|\{[^{}]*\})?$`)
+	runsSed     = lazy.Regexp(`(^|[\s/;|&(])sed(\s|$)`)
 	// ownBraces finds a program that takes {word} as its own code or marker.
-	ownBraces  = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
-	ownMarkers = regexp.MustCompile(`(^|[\s/;|&(])(xargs|parallel)(\s|$)`)
-	runsJq     = regexp.MustCompile(`(^|[\s/;|&(])[jy]q(\s|$)`)
+	ownBraces  = lazy.Regexp(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
+	ownMarkers = lazy.Regexp(`(^|[\s/;|&(])(xargs|parallel)(\s|$)`)
+	runsJq     = lazy.Regexp(`(^|[\s/;|&(])[jy]q(\s|$)`)
 	// scriptFile is two words that end with the file in which such a program's code is, so that what follows is not code.
-	scriptFile = regexp.MustCompile(`^(\S*/)?(perl|tclsh) [^-]|^-f \S+\.(awk|jq)$|^\S+ [\w./-]+\.(pl|tcl)$`)
-	assignment = regexp.MustCompile(`^[\w-]+=[^=]`)
+	scriptFile = lazy.Regexp(`^(\S*/)?(perl|tclsh) [^-]|^-f \S+\.(awk|jq)$|^\S+ [\w./-]+\.(pl|tcl)$`)
+	assignment = lazy.Regexp(`^[\w-]+=[^=]`)
 	// endsTeX leaves out what may start with an escape, as \nseed does.
-	endsTeX      = regexp.MustCompile(`((#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+|\\rm)(\[[\d.]+\]|[_^]?\{[^{}]*\})?[_^]?$|\^$`)
-	endsFunction = regexp.MustCompile(`\bfunction ?\([^()]*\) *$`)
-	awkWord      = regexp.MustCompile(`^(print|next|exit|getline|nextfile)$`)
+	endsTeX      = lazy.Regexp(`((#[A-Za-z]|\\(tex|[A-Za-mo-qsu-z]))[A-Za-z]+|\\rm)(\[[\d.]+\]|[_^]?\{[^{}]*\})?[_^]?$|\^$`)
+	endsFunction = lazy.Regexp(`\bfunction ?\([^()]*\) *$`)
+	awkWord      = lazy.Regexp(`^(print|next|exit|getline|nextfile)$`)
 )
 
 // Braces lists the names in braces of a command, less a shell's own ${name}.
 func Braces(words []string) (braces []Brace) {
-	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces.MatchString)
-	sed := slices.ContainsFunc(words, runsSed.MatchString) // whose commands are single letters
-	jq := slices.ContainsFunc(words, runsJq.MatchString)
+	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces().MatchString)
+	sed := slices.ContainsFunc(words, runsSed().MatchString) // whose commands are single letters
+	jq := slices.ContainsFunc(words, runsJq().MatchString)
 	for i, whole := range commandArguments(words) {
 		word, arguments := whole.text, []argument{whole}
 		if i == script {
@@ -57,10 +58,10 @@ func Braces(words []string) (braces []Brace) {
 		}
 		bare, outside := map[string]bool{}, map[string]bool{}
 		for _, a := range arguments {
-			for _, m := range braced.FindAllStringSubmatchIndex(a.text, -1) {
+			for _, m := range braced().FindAllStringSubmatchIndex(a.text, -1) {
 				before, inside, after := a.text[:m[0]], a.text[m[2]:m[3]], a.text[m[1]:]
-				plain := isPlain.MatchString(a.text) && (startsValue.MatchString(before) || endsPath.MatchString(after))
-				if own := a.code || sed && len(inside) == 1 && strings.HasSuffix(before, "/"); !own && (plain || inMacroCall.MatchString(before)) {
+				plain := isPlain().MatchString(a.text) && (startsValue().MatchString(before) || endsPath().MatchString(after))
+				if own := a.code || sed && len(inside) == 1 && strings.HasSuffix(before, "/"); !own && (plain || inMacroCall().MatchString(before)) {
 					bare[inside] = true
 				}
 				outside[inside] = outside[inside] || !a.code
@@ -69,14 +70,14 @@ func Braces(words []string) (braces []Brace) {
 				braces = append(braces, nestedFormulas(a.text)...)
 			}
 		}
-		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
+		for _, m := range braced().FindAllStringSubmatchIndex(word, -1) {
 			if before, inside := word[:m[0]], word[m[2]:m[3]]; !strings.HasSuffix(before, "$") {
-				b := Brace{Name: inside, Title: endsSymbol.MatchString(before) && !endsFile.MatchString(word[m[1]:])}
-				b.Bare = bare[inside] && (name.MatchString(inside) || formatted.MatchString(inside)) && !b.Title && (!foreign || !awkWord.MatchString(inside))
-				if !endsFunction.MatchString(before) {
+				b := Brace{Name: inside, Title: endsSymbol().MatchString(before) && !endsFile().MatchString(word[m[1]:])}
+				b.Bare = bare[inside] && (name().MatchString(inside) || formatted().MatchString(inside)) && !b.Title && (!foreign || !awkWord().MatchString(inside))
+				if !endsFunction().MatchString(before) {
 					b.Formula = formulaOf(inside, setting{
 						code: foreign && !outside[inside], jq: jq,
-						title: b.Title || endsMacro.MatchString(before), tex: endsTeX.MatchString(before) && !endsFile.MatchString(word[m[1]:]),
+						title: b.Title || endsMacro().MatchString(before), tex: endsTeX().MatchString(before) && !endsFile().MatchString(word[m[1]:]),
 					})
 				}
 				braces = append(braces, b)
@@ -89,13 +90,13 @@ func Braces(words []string) (braces []Brace) {
 // nestedFormulas lists such as {1000+{job}} and {{job}:04d}, if they stand in an argument that is no code and no title.
 // In those, the program makes use of the outer braces.
 func nestedFormulas(argument string) (braces []Brace) {
-	if !isPlain.MatchString(nested.ReplaceAllString(argument, "x")) {
+	if !isPlain().MatchString(nested().ReplaceAllString(argument, "x")) {
 		return nil
 	}
-	for _, m := range nested.FindAllStringSubmatchIndex(argument, -1) {
+	for _, m := range nested().FindAllStringSubmatchIndex(argument, -1) {
 		inside := argument[m[2]:m[3]]
 		flat := strings.NewReplacer("{", "(", "}", ")").Replace(inside)
-		if !endsSymbol.MatchString(argument[:m[0]]) || endsFile.MatchString(argument[m[1]:]) {
+		if !endsSymbol().MatchString(argument[:m[0]]) || endsFile().MatchString(argument[m[1]:]) {
 			braces = append(braces, Brace{Name: inside, Formula: formulaOf(flat, setting{})})
 		}
 	}
@@ -110,13 +111,13 @@ type argument struct {
 func commandArguments(words []string) (arguments []argument) {
 	code, markers := false, false
 	for i, word := range words {
-		markers = markers || ownMarkers.MatchString(word)
-		if ownBraces.MatchString(word) {
+		markers = markers || ownMarkers().MatchString(word)
+		if ownBraces().MatchString(word) {
 			code = true
-		} else if i > 0 && scriptFile.MatchString(words[i-1]+" "+word) {
+		} else if i > 0 && scriptFile().MatchString(words[i-1]+" "+word) {
 			code = false
 		}
-		value := assignment.MatchString(word) && isPlain.MatchString(word) // as of awk -v
+		value := assignment().MatchString(word) && isPlain().MatchString(word) // as of awk -v
 		arguments = append(arguments, argument{word, markers || code && !value})
 	}
 	return arguments
@@ -149,14 +150,14 @@ func argumentsOf(script, shell string, foreign bool) (arguments []argument) {
 	return arguments
 }
 
-var suffix = regexp.MustCompile(`[_-]?(id|name|file|files|path|num|number|index)$`)
+var suffix = lazy.Regexp(`[_-]?(id|name|file|files|path|num|number|index)$`)
 
 // Resembled returns the known name that a word is, or is probably a slip for, or "".
 func Resembled(word string, known []string) string {
 	if slices.Contains(known, word) {
 		return word
 	}
-	if !name.MatchString(strings.ReplaceAll(word, "-", "_")) || awkWord.MatchString(word) {
+	if !name().MatchString(strings.ReplaceAll(word, "-", "_")) || awkWord().MatchString(word) {
 		return ""
 	}
 	word = strings.ToLower(word)
@@ -164,7 +165,7 @@ func Resembled(word string, known []string) string {
 		lower := strings.ToLower(k)
 		distance := levenshtein.ComputeDistance(word, lower)
 		swapped := distance == 2 && slices.Equal(slices.Sorted(slices.Values([]byte(word))), slices.Sorted(slices.Values([]byte(lower))))
-		if distance == 0 || suffix.ReplaceAllString(word, "") == lower || min(len(word), len(lower)) > 2 && (distance == 1 || swapped && word[0] == lower[0]) {
+		if distance == 0 || suffix().ReplaceAllString(word, "") == lower || min(len(word), len(lower)) > 2 && (distance == 1 || swapped && word[0] == lower[0]) {
 			return k
 		}
 	}

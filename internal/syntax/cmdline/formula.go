@@ -1,9 +1,10 @@
 package cmdline
 
 import (
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // These follow Python's f-strings, from which people bring the habit.
@@ -15,16 +16,16 @@ const (
 
 var (
 	// arithmetic has no effect, so it is of no use as a block of awk, perl or a shell.
-	arithmetic = regexp.MustCompile(`^` + operand + `(` + operator + operand + `)*` + format + `$`)
-	statement  = regexp.MustCompile(`^ *(printf?|exit|return)\b`)
-	loneName   = regexp.MustCompile(`^[- ]*\w+ *$`)
-	function   = regexp.MustCompile(`\b(int|float|str|abs|round|min|max|pow|len|hex)\(`)
-	anyCall    = regexp.MustCompile(`(^|[-+*/%( ])('[^']*'\.|"[^"]*"\.)?[A-Za-z_]\w*\(`)
-	wildcard   = regexp.MustCompile(`^\w+\.[*+]`)
-	variable   = regexp.MustCompile(`(?:^|[^\w.])([A-Za-z_]\w*)`)
-	suffixed   = regexp.MustCompile(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;\s]+$`)
-	yamlPair   = regexp.MustCompile(`^ *[\w.-]+: ([01]|\d*\.\d+|[A-Za-z])? *$`) // but for a value that could be a width
-	jqPair     = regexp.MustCompile(`^ *\w+: ?-?(0|[1-9]\d*|\d*\.\d+) *$`)
+	arithmetic = lazy.Regexp(`^` + operand + `(` + operator + operand + `)*` + format + `$`)
+	statement  = lazy.Regexp(`^ *(printf?|exit|return)\b`)
+	loneName   = lazy.Regexp(`^[- ]*\w+ *$`)
+	function   = lazy.Regexp(`\b(int|float|str|abs|round|min|max|pow|len|hex)\(`)
+	anyCall    = lazy.Regexp(`(^|[-+*/%( ])('[^']*'\.|"[^"]*"\.)?[A-Za-z_]\w*\(`)
+	wildcard   = lazy.Regexp(`^\w+\.[*+]`)
+	variable   = lazy.Regexp(`(?:^|[^\w.])([A-Za-z_]\w*)`)
+	suffixed   = lazy.Regexp(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;\s]+$`)
+	yamlPair   = lazy.Regexp(`^ *[\w.-]+: ([01]|\d*\.\d+|[A-Za-z])? *$`) // but for a value that could be a width
+	jqPair     = lazy.Regexp(`^ *\w+: ?-?(0|[1-9]\d*|\d*\.\d+) *$`)
 )
 
 // A setting is what braces stand in.
@@ -45,26 +46,26 @@ type Formula struct {
 
 func formulaOf(inside string, in setting) Formula {
 	f := Formula{setting: in, sum: !strings.ContainsAny(inside, "*%:!")}
-	if m := suffixed.FindStringSubmatch(inside); m != nil && !in.code && !wildcard.MatchString(inside) {
+	if m := suffixed().FindStringSubmatch(inside); m != nil && !in.code && !wildcard().MatchString(inside) {
 		f.lead = m[1]
 	}
-	if statement.MatchString(inside) {
+	if statement().MatchString(inside) {
 		return f
 	}
-	if function.MatchString(inside) {
-		inside = strings.ReplaceAll(function.ReplaceAllString(inside, "("), ",", "+")
+	if function().MatchString(inside) {
+		inside = strings.ReplaceAll(function().ReplaceAllString(inside, "("), ",", "+")
 	}
-	if !in.code && !in.tex && anyCall.MatchString(inside) {
-		inside = strings.ReplaceAll(anyCall.ReplaceAllString(anyCall.ReplaceAllString(inside, "$1("), "$1("), ",", "+")
+	if !in.code && !in.tex && anyCall().MatchString(inside) {
+		inside = strings.ReplaceAll(anyCall().ReplaceAllString(anyCall().ReplaceAllString(inside, "$1("), "$1("), ",", "+")
 	}
-	if !arithmetic.MatchString(inside) || yamlPair.MatchString(inside) ||
-		in.code && (loneName.MatchString(inside) || in.jq && jqPair.MatchString(inside)) {
+	if !arithmetic().MatchString(inside) || yamlPair().MatchString(inside) ||
+		in.code && (loneName().MatchString(inside) || in.jq && jqPair().MatchString(inside)) {
 		return f
 	}
 	if end := strings.IndexAny(inside, ":!"); end >= 0 {
 		inside = inside[:end]
 	}
-	for _, m := range variable.FindAllStringSubmatch(inside, -1) {
+	for _, m := range variable().FindAllStringSubmatch(inside, -1) {
 		f.names = append(f.names, m[1])
 	}
 	return f

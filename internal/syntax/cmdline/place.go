@@ -100,7 +100,7 @@ func (p place) quote(items []string) (string, error) {
 		}
 		return plainOnly("it is an index")(items)
 	case *syntax.ArithmExp, *syntax.ArithmCmd, *syntax.BinaryArithm, *syntax.UnaryArithm, *syntax.ParenArithm, *syntax.CStyleLoop, *syntax.LetClause:
-		if !number.MatchString(joined) && !syntax.ValidName(joined) {
+		if !number().MatchString(joined) && !syntax.ValidName(joined) {
 			return "", fmt.Errorf("%.100q is not a number, and stands in arithmetic", joined)
 		}
 		return joined, nil
@@ -114,7 +114,7 @@ func (p place) quote(items []string) (string, error) {
 	quoted := make([]string, len(items))
 	for i, item := range items {
 		quoted[i] = Quote(item)
-		if quoted[i] == item && (redirects || !plain.MatchString(item)) {
+		if quoted[i] == item && (redirects || !plain().MatchString(item)) {
 			quoted[i] = singleQuoted(item)
 		}
 	}

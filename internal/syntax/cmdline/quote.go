@@ -5,10 +5,11 @@ package cmdline
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // Quote writes text as one word of a POSIX shell.
@@ -36,13 +37,13 @@ func Join(words []string) string {
 	return strings.Join(quoted, " ")
 }
 
-var leadingComments = regexp.MustCompile(`^(\s|#.*)*`)
+var leadingComments = lazy.Regexp(`^(\s|#.*)*`)
 
 // Split divides one command into words as a shell would. It refuses what only a shell could run.
 // Nothing is expanded: $NAME, ~ and patterns stay as they are.
 func Split(text string) ([]string, error) {
 	// After a first word of ours, none of the user's is a keyword or an assignment.
-	script := ": " + leadingComments.ReplaceAllString(text, "")
+	script := ": " + leadingComments().ReplaceAllString(text, "")
 	file, err := syntax.NewParser().Parse(strings.NewReader(script), "")
 	if failure, ok := errors.AsType[syntax.ParseError](err); ok {
 		return nil, fmt.Errorf("cannot split %q into words: %s; quote it as you would for a shell", text, failure.Text)

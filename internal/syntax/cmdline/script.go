@@ -3,20 +3,21 @@ package cmdline
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // To learn where its placeholders stand, a script is parsed with a numbered marker in place of each.
 var (
-	marker = regexp.MustCompile(`__tess(\d+)__`)
-	number = regexp.MustCompile(`^[-+]?\d+(\.\d+)?$`)
+	marker = lazy.Regexp(`__tess(\d+)__`)
+	number = lazy.Regexp(`^[-+]?\d+(\.\d+)?$`)
 	// plain text means itself in every part of a script.
-	plain = regexp.MustCompile(`^[\pL\pN_./+:@%-]+$`)
+	plain = lazy.Regexp(`^[\pL\pN_./+:@%-]+$`)
 )
 
 // A writer gives the piece of script that a shell reads, in some place, as the items.
@@ -53,7 +54,7 @@ func fillScript(script, shell string, known []Value) (string, error) {
 func plainOnly(why string) writer {
 	return func(items []string) (string, error) {
 		for _, item := range items {
-			if !plain.MatchString(item) {
+			if !plain().MatchString(item) {
 				return "", fmt.Errorf("%.100q needs quotes, and %s", item, why)
 			}
 		}
@@ -100,9 +101,9 @@ func locate(script, shell string, depth int) (map[int]writer, error) {
 		case *syntax.Comment:
 			text = node.Text
 		case *syntax.Stmt:
-			if code, shell := innerScript(script, shell, node); depth < deepest && marker.MatchString(code) {
+			if code, shell := innerScript(script, shell, node); depth < deepest && marker().MatchString(code) {
 				found, err := locate(code, shell, depth+1)
-				for _, m := range marker.FindAllStringSubmatch(code, -1) {
+				for _, m := range marker().FindAllStringSubmatch(code, -1) {
 					if i, _ := strconv.Atoi(m[1]); err == nil {
 						inner[i] = found[i]
 					} else {
@@ -111,7 +112,7 @@ func locate(script, shell string, depth int) (map[int]writer, error) {
 				}
 			}
 		}
-		for _, at := range marker.FindAllStringSubmatchIndex(text, -1) {
+		for _, at := range marker().FindAllStringSubmatchIndex(text, -1) {
 			i, _ := strconv.Atoi(text[at[2]:at[3]])
 			_, after, _ := strings.Cut(script, text[at[0]:at[1]])
 			writers[i] = then(inner[i], place{slices.Clone(path), text[:at[0]], after}.write)
@@ -146,7 +147,7 @@ func innerScript(script, shell string, statement *syntax.Stmt) (code, reader str
 		words[i] = literal(script, word)
 	}
 	if i := scriptIndex(words); i >= 0 {
-		if marker.FindString(words[i]) == words[i] { // as in Fill, the value is the script
+		if marker().FindString(words[i]) == words[i] { // as in Fill, the value is the script
 			return "", ""
 		}
 		return words[i], shellOf(words[:i])

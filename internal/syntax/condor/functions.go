@@ -8,14 +8,15 @@ import (
 	"go/token"
 	"os"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 var (
-	pathFunction = regexp.MustCompile(`^F[pnx]+$`)
-	intFormat    = regexp.MustCompile(`^%0?\d{0,2}d$`)
+	pathFunction = lazy.Regexp(`^F[pnx]+$`)
+	intFormat    = lazy.Regexp(`^%0?\d{0,2}d$`)
 )
 
 // call works out $FUNCTION(body).
@@ -31,7 +32,7 @@ func (e *expansion) call(function, body string) (string, error) {
 		return e.path(body, "nx")
 	case function == "DIRNAME":
 		return e.path(body, "p")
-	case pathFunction.MatchString(function):
+	case pathFunction().MatchString(function):
 		return e.path(body, function)
 	}
 	return "", errors.New("not supported; the functions are $ENV, $INT, $BASENAME, $DIRNAME and $F with p, n and x")
@@ -79,7 +80,7 @@ func (e *expansion) integer(body string) (string, error) {
 	if format = strings.TrimSpace(format); !hasFormat {
 		format = "%d"
 	}
-	if n, ok := arithmetic(text); ok && intFormat.MatchString(format) {
+	if n, ok := arithmetic(text); ok && intFormat().MatchString(format) {
 		return fmt.Sprintf(format, n), nil
 	}
 	return "", errors.New("only whole numbers with + - * / % and formats like %04d are supported")

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 
+	"example.org/tess/internal/platform/lazy"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/units"
 )
@@ -155,11 +155,11 @@ func parseBool(text string) (bool, error) {
 	return false, fmt.Errorf("%q is neither true nor false", text)
 }
 
-var condorSize = regexp.MustCompile(`(?i)^([\d.]+)\s*(?:([KMGT])(?:i?B)?)?$`)
+var condorSize = lazy.Regexp(`(?i)^([\d.]+)\s*(?:([KMGT])(?:i?B)?)?$`)
 
 // parseSize reads a size as HTCondor does: GB means GiB, and a bare number has the keyword's unit.
 func parseSize(text, unit string) (units.Size, error) {
-	m := condorSize.FindStringSubmatch(text)
+	m := condorSize().FindStringSubmatch(text)
 	if m == nil {
 		return 0, fmt.Errorf("%q is not a plain size such as 2GB; expressions are not supported", text)
 	}
@@ -194,12 +194,12 @@ func setImage(j *Job, v string) error {
 	return nil
 }
 
-var requirement = regexp.MustCompile(`(?i)^(?:target\.)?(arch|opsys)\s*(?:==|=\?=)\s*"(\w+)"$`)
+var requirement = lazy.Regexp(`(?i)^(?:target\.)?(arch|opsys)\s*(?:==|=\?=)\s*"(\w+)"$`)
 
 func setRequirements(j *Job, v string) error {
 	for term := range strings.SplitSeq(v, "&&") {
 		term = strings.Trim(term, "() \t")
-		switch strings.ToLower(requirement.ReplaceAllString(term, "$1=$2")) {
+		switch strings.ToLower(requirement().ReplaceAllString(term, "$1=$2")) {
 		case "true", "opsys=linux":
 		case "arch=x86_64":
 			j.Arch = "amd64"

@@ -3,9 +3,10 @@ package condor
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // cluster stands for $(Cluster), the task's id, which is not known until the job runs.
@@ -40,14 +41,14 @@ func macroKey(name string) string {
 	return name
 }
 
-var plainReference = regexp.MustCompile(`\$\([^()]*\)`)
+var plainReference = lazy.Regexp(`\$\([^()]*\)`)
 
 func (m *macros) define(name, value, place string) *macro {
 	key := macroKey(name)
-	value = plainReference.ReplaceAllStringFunc(value, func(ref string) string { // a macro may add to its earlier self
+	value = plainReference().ReplaceAllStringFunc(value, func(ref string) string { // a macro may add to its earlier self
 		own, fallback, hasFallback := strings.Cut(ref[2:len(ref)-1], ":")
 		switch old := m.defined[key]; {
-		case macroKey(own) != key || !plainDefault.MatchString(fallback):
+		case macroKey(own) != key || !plainDefault().MatchString(fallback):
 		case old != nil && old.value == "" && hasFallback, old == nil && hasFallback && !predefined(key):
 			return fallback
 		case old != nil && !old.spent && len(old.value) < maxExpansion:
@@ -108,14 +109,14 @@ type badReference struct {
 
 func (b badReference) Error() string { return fmt.Sprintf("%.200s: %v", b.text, b.err) }
 
-var opening = regexp.MustCompile(`\$(\$|\w*)\(`)
+var opening = lazy.Regexp(`\$(\$|\w*)\(`)
 
 func (e *expansion) expand(text string) (string, error) {
 	e.depth++
 	defer func() { e.depth-- }()
 	var out strings.Builder
 	for {
-		at := opening.FindStringSubmatchIndex(text)
+		at := opening().FindStringSubmatchIndex(text)
 		if at == nil {
 			return out.String() + text, nil
 		}
@@ -163,10 +164,10 @@ const asText = "for text, write $(DOLLAR) in place of the $"
 
 // HTCondor leaves a reference as text if its name or its default has other characters than these.
 var (
-	plainName    = regexp.MustCompile(`^[\w./]+$`)
-	plainDefault = regexp.MustCompile(`^(?:[\w./$ ,\\:]|\([^)]*\))*$`)
-	deepBrackets = regexp.MustCompile(`\([^)]*\(`)
-	brackets     = regexp.MustCompile(`\([^()]*\)`)
+	plainName    = lazy.Regexp(`^[\w./]+$`)
+	plainDefault = lazy.Regexp(`^(?:[\w./$ ,\\:]|\([^)]*\))*$`)
+	deepBrackets = lazy.Regexp(`\([^)]*\(`)
+	brackets     = lazy.Regexp(`\([^()]*\)`)
 
 	errBrackets = errors.New("HTCondor ends this reference at an inner bracket: move the inner part to a macro of its own")
 )
@@ -178,9 +179,9 @@ func (e *expansion) variable(body string) (string, error) {
 	switch {
 	case err != nil:
 		return "", err
-	case !plainName.MatchString(name):
+	case !plainName().MatchString(name):
 		return "", errors.New("this is no macro's name; " + asText)
-	case !plainDefault.MatchString(brackets.ReplaceAllString(fallback, "")):
+	case !plainDefault().MatchString(brackets().ReplaceAllString(fallback, "")):
 		return "", errors.New("HTCondor would leave this as text, since a default may have only letters, digits, spaces and _ . / , : so move the default to a macro of its own")
 	case strings.EqualFold(name, "DOLLAR"):
 		return "$", nil
@@ -191,7 +192,7 @@ func (e *expansion) variable(body string) (string, error) {
 	} else if !found && !hasFallback {
 		return "", fmt.Errorf("not defined; define it, or write $(%s:) to mean nothing", name)
 	}
-	deep := deepBrackets.MatchString(fallback)
+	deep := deepBrackets().MatchString(fallback)
 	fallback, err = e.expand(fallback) // even if it is not needed, so that its macros count as used
 	switch {
 	case value == "":

@@ -7,10 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/platform/lazy"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/textfile"
 )
@@ -116,9 +116,9 @@ func (s *source) next() (statement string, ok bool) {
 func (s *source) place() string { return fmt.Sprintf("%s:%d", s.path, s.start) }
 
 var (
-	assignment = regexp.MustCompile(`^(\+?[\w.]+)[\s\p{Zs}]*=[\s\p{Zs}]*(.*)$`)
-	macroName  = regexp.MustCompile(`^[A-Za-z_][\w.]*$`)
-	directive  = regexp.MustCompile(`(?i)^(queue|include|if|elif|else|endif)\b[\s\p{Zs}]*(.*)$`)
+	assignment = lazy.Regexp(`^(\+?[\w.]+)[\s\p{Zs}]*=[\s\p{Zs}]*(.*)$`)
+	macroName  = lazy.Regexp(`^[A-Za-z_][\w.]*$`)
+	directive  = lazy.Regexp(`(?i)^(queue|include|if|elif|else|endif)\b[\s\p{Zs}]*(.*)$`)
 )
 
 func (p *parser) include(path string) error {
@@ -145,14 +145,14 @@ func (p *parser) include(path string) error {
 }
 
 func (p *parser) statement(text string, src *source, open *branches) error {
-	if m := assignment.FindStringSubmatch(text); m != nil {
+	if m := assignment().FindStringSubmatch(text); m != nil {
 		if open.active() {
 			p.assign(m[1], m[2], src.place())
 		}
 		return nil
 	}
 	var word, rest string
-	if m := directive.FindStringSubmatch(text); m != nil {
+	if m := directive().FindStringSubmatch(text); m != nil {
 		word, rest = strings.ToLower(m[1]), m[2]
 	}
 	switch {
@@ -226,7 +226,7 @@ func (p *parser) condition(text string) (bool, error) {
 	if name, ok := strings.CutPrefix(text, "defined "); ok {
 		value, _, err := p.macros.lookup(strings.TrimSpace(name))
 		// What a macro has expanded to counts as defined, unless it is itself a name.
-		isName := macroName.MatchString(strings.TrimSpace(name))
+		isName := macroName().MatchString(strings.TrimSpace(name))
 		return (value != "" || !isName) != negate, err
 	}
 	if text == "" {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,14 +12,15 @@ import (
 	"mvdan.cc/sh/v3/expand"
 	"mvdan.cc/sh/v3/syntax"
 
+	"example.org/tess/internal/platform/lazy"
 	"example.org/tess/internal/syntax/textfile"
 )
 
 // A word of the statement ends at a space or a round bracket: files*.txt is a pattern.
 var (
-	queueStatement = regexp.MustCompile(`(?i)^([\d(][-+*/%()\d\s]*)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching)([\s(].*))?$`)
-	leadingSlice   = regexp.MustCompile(`^\[[-\d\s]*:[-\d\s:]*\]|^\[-?\d+\](\s|$)`)
-	leadingKind    = regexp.MustCompile(`(?i)^(files|dirs|any)([\s(].*)$`)
+	queueStatement = lazy.Regexp(`(?i)^([\d(][-+*/%()\d\s]*)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching)([\s(].*))?$`)
+	leadingSlice   = lazy.Regexp(`^\[[-\d\s]*:[-\d\s:]*\]|^\[-?\d+\](\s|$)`)
+	leadingKind    = lazy.Regexp(`(?i)^(files|dirs|any)([\s(].*)$`)
 )
 
 // A queueing is a queue statement that has been read.
@@ -35,7 +35,7 @@ type queueing struct {
 
 // readQueue reads: queue [N] [VARIABLES in|from|matching [files|dirs] [SLICE] ITEMS].
 func readQueue(text string) (*queueing, error) {
-	m := queueStatement.FindStringSubmatch(strings.ReplaceAll(text, "\u00a0", " ")) // as pasted from a web page
+	m := queueStatement().FindStringSubmatch(strings.ReplaceAll(text, "\u00a0", " ")) // as pasted from a web page
 	if m == nil {
 		return nil, fmt.Errorf(`cannot read "queue %s": expected queue [N] [NAME in|from|matching ...]`, text)
 	}
@@ -50,9 +50,9 @@ func readQueue(text string) (*queueing, error) {
 		q.names = []string{"item"}
 	}
 	for {
-		if slice := leadingSlice.FindString(q.items); slice != "" && q.slice == "" {
+		if slice := leadingSlice().FindString(q.items); slice != "" && q.slice == "" {
 			q.slice, q.items = strings.TrimSpace(slice), strings.TrimSpace(q.items[len(slice):])
-		} else if m := leadingKind.FindStringSubmatch(q.items); m != nil && q.form == "matching" {
+		} else if m := leadingKind().FindStringSubmatch(q.items); m != nil && q.form == "matching" {
 			if q.kind != "" {
 				return nil, fmt.Errorf("both %s and %s say what is to match: write ./%[2]s for a file of that name", q.kind, m[1])
 			}

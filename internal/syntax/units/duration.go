@@ -3,12 +3,13 @@ package units
 import (
 	"fmt"
 	"math"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // Duration is a length of time that is never negative.
@@ -18,20 +19,20 @@ type Duration time.Duration
 const Day = 24 * time.Hour
 
 var (
-	termPattern  = regexp.MustCompile(`^(\d+(?:\.\d*)?|\.\d+)[\s\p{Zs}]*([a-zµ]+)[\s\p{Zs}]*`)
-	clockPattern = regexp.MustCompile(`^(\d+):([0-5]\d):([0-5]\d)$`)
+	termPattern  = lazy.Regexp(`^(\d+(?:\.\d*)?|\.\d+)[\s\p{Zs}]*([a-zµ]+)[\s\p{Zs}]*`)
+	clockPattern = lazy.Regexp(`^(\d+):([0-5]\d):([0-5]\d)$`)
 )
 
 // ParseDuration reads a time such as 90m, 1h30m, 7d, "2 hours" or 02:30:00. A bare number other
 // than 0 is refused, because batch systems disagree on whether it counts seconds or minutes.
 func ParseDuration(text string) (time.Duration, error) {
-	rest := clockPattern.ReplaceAllString(strings.ToLower(strings.TrimSpace(text)), "${1}h${2}m${3}s")
+	rest := clockPattern().ReplaceAllString(strings.ToLower(strings.TrimSpace(text)), "${1}h${2}m${3}s")
 	if rest == "0" {
 		return 0, nil
 	}
 	var total float64
 	for {
-		m := termPattern.FindStringSubmatch(rest)
+		m := termPattern().FindStringSubmatch(rest)
 		if m == nil || timeUnit(m[2]) == 0 {
 			return 0, fmt.Errorf("%q is not a time: write it with a unit, like 30s, 90m, 2h or 7d", text)
 		}

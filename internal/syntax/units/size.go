@@ -6,11 +6,12 @@ package units
 import (
 	"fmt"
 	"math/big"
-	"regexp"
 	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/internal/platform/lazy"
 )
 
 // Size is a number of bytes.
@@ -34,11 +35,11 @@ const (
 const prefixes = "kMGTP"
 
 // A comma is refused: "1,500MB" means 1.5 MB or 1.5 GB depending on who typed it.
-var sizePattern = regexp.MustCompile(`(?i)^(\d{1,20}(?:\.\d{0,20})?|\.\d{1,20})[\s\p{Zs}]*(?:([kmgtp])(i?))?b?$`)
+var sizePattern = lazy.Regexp(`(?i)^(\d{1,20}(?:\.\d{0,20})?|\.\d{1,20})[\s\p{Zs}]*(?:([kmgtp])(i?))?b?$`)
 
 // ParseSize reads a size such as 4GB, 4GiB, 1.5 TB or 512. A bare number counts bytes, and 4G is 4GB.
 func ParseSize(text string) (Size, error) {
-	m := sizePattern.FindStringSubmatch(strings.TrimSpace(text))
+	m := sizePattern().FindStringSubmatch(strings.TrimSpace(text))
 	if m == nil {
 		return 0, fmt.Errorf("%q is not a size: write it like 500MB, 1.5GB or 4GiB", text)
 	}
