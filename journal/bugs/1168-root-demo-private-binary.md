@@ -8,6 +8,6 @@
 
 **Fix.** It mounts a copy that everybody may run.
 
-**Test.** `TestDemoOfABinaryThatOnlyItsOwnerMayRun`, which needs root to fail.
+**Test.** `TestDemo`, which needs root to fail.
 
 **Cost.** One more copy of the binary while the demo runs.
