@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/bench/generate"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/seedtest"
 )
 
 type night = scenario.Scenario
@@ -261,7 +262,7 @@ func roughen(s *night, random *rand.Rand) {
 
 func TestNoNightBeatsItsBoundEvenWithOracles(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(16) {
+	for seed := range seedtest.Count(16) {
 		name := []string{"heavy-night", "columns", "skims", "night"}[seed%4]
 		t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 			t.Parallel()

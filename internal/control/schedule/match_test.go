@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api/resource"
 
 	"example.org/tess/internal/control/schedule/state"
+	"example.org/tess/internal/platform/seedtest"
 )
 
 func eachPolicy(t *testing.T, test func(t *testing.T, g *rig)) {
@@ -345,7 +346,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 
 func TestRandomHistoriesKeepTheIndexesRightAndRepeatExactly(t *testing.T) {
 	for _, policy := range Policies() {
-		for seed := range uint64(8) {
+		for seed := range seedtest.Count(8) {
 			t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
 				if !slices.Equal(churn(t, policy, seed), churn(t, policy, seed)) {
 					t.Error("the same history gave other decisions")
