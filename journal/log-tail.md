@@ -28,10 +28,23 @@ The first version went on with one store after 2 s without a second, so that out
 The simulation showed the flaw twice, and we put it down to its fault budget, and excused it there. An independent model tester then showed it on processes in 15 s: two stores down, a task confirmed,
 the third's disk put back. The restore said that nothing was lost, and gave the task's id to another user. Stores that are down must cost only time, so two are now always needed.
 
-That has a price: **with one store of three up, users can do nothing, not even read.** Reading from a snapshot pinned at the last entry that two stores have would mend that, but a new leader has no such
-snapshot. It was not built. It also has a gain: a restore without one lost store is whole, and needs no clock.
+That also has a gain: a restore without one lost store is whole, and needs no clock.
 
-Reads go on until something is logged. A quiet grid logged the sites' lent hours once a lease, which stopped them, and failed a test of draining whenever it ran across that tick. Those hours now wait while the stores could not keep them.
+## Reads with one store up
+
+At first, users could not even read once anything had been logged that only one store had. A quiet grid logged the sites' lent hours once a lease, and that failed a test of draining whenever it ran across the tick.
+
+| Option | Verdict |
+|---|---|
+| Log nothing while the stores could not keep it | Done for lent hours. It cannot be whole: an entry may be under way when the store dies, and an admin must log to bring stores in. |
+| Keep a snapshot of every applied batch until the stores have a later one | Their number grows for as long as the outage lasts. |
+| Take a snapshot whenever an answer waits for the stores, and keep the newest that was let out | Chosen. It is taken after the answer was read, and before the index that is waited for. So it has all that anybody was told, and nothing that the stores lack. |
+
+`Status`, `ListTasks`, `Jobs`, `Show` and `Whereabouts` are answered from it, after the usual proof of leadership. Progress is then counted by jobs, since finer figures come from the live state.
+A wait for a task that has not ended still fails with the cause. So does every call if a store knows of a restored group, which may have told more.
+
+**A new leader has no such snapshot**, and refuses reads until two stores are back. Only a change to what is logged could tell it how far the stores had got.
+`TestWithOneStoreUpUsersReadWhatWasToldAndNoMore` fails without the snapshot, and also if the live state is read in its place.
 
 ## What else went wrong
 

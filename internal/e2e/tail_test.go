@@ -243,6 +243,40 @@ func TestAGridWithTooFewStoresUpConfirmsNothingAndSaysWhy(t *testing.T) {
 	g.Run("status", last)
 }
 
+func TestWithOneStoreUpUsersReadWhatWasToldAndNoMore(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	for _, name := range named(g, "matchmaker")[1:] { // since a new leader would not know what was told
+		g.Run("admin", "node", "drain", name)
+		g.Eventually(name+" is removed", func() bool { _, _, code := g.Try("admin", "node", "remove", name); return code == 0 })
+	}
+	stores := named(g, "store")
+	g.Kill(stores[0])
+	done := g.Run("submit", "--wait", "--", "echo", "kept")
+	waiting := g.Run("submit", "--require", "nowhere", "--", "true")
+	g.Kill(stores[1])
+	if submitOnce(t, g, "unconfirmed") == nil {
+		t.Fatal("a submission was acknowledged")
+	}
+	g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_STORE, Name: "another"})
+
+	g.Run("wait", done)
+	g.Run("get", done, "out")
+	g.Run("jobs", waiting)
+	if got := g.Run("logs", "--stdout", done+".0"); got != "kept" {
+		t.Errorf("its log is %q", got)
+	}
+	if list := must(g.Admin.Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))); len(list.GetTasks()) != 2 {
+		t.Errorf("two tasks were confirmed, and the list is %v", list)
+	}
+
+	startNodes(t, g, stores[1])
+	g.Run("cancel", waiting)
+	if state := status(t, g, waiting).GetState(); state != "cancelled" {
+		t.Errorf("after the outage, a cancelled task is %s", state)
+	}
+}
+
 // The first matchmaker's disk is from before any other server joined, and so is the user's token.
 func TestAnEarlyDiskThatHearsNobodyConfirmsNothing(t *testing.T) {
 	t.Parallel()

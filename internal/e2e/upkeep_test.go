@@ -140,8 +140,7 @@ func TestServersAreDrainedAndRemovedUnderLoad(t *testing.T) {
 	stop()
 	stopReading()
 	awaitHealthy(g)
-	wipe(t, g, "store-1")       // so each output must be on both that are left
-	startNodes(t, g, "store-1") // since users get no answer while only one store is up
+	g.Kill("store-1") // so each output must be on both that are left
 	l.audit(l.tasks...)
 }
 

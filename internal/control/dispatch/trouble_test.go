@@ -108,8 +108,8 @@ func (g *grid) awaitHeard(p *pilot, b *api.Binding) {
 	req.Held[0].Usage = &api.Usage{ReadBytes: 1}
 	p.until("the leader hears the pilot", req, func(*api.SyncResponse) bool {
 		seen := []*api.Attempt{{Id: b.Id}}
-		g.AddUsage(g.t.Context(), seen)
-		return seen[0].GetUsage().GetReadBytes() == 1
+		// Asking for newer figures could end a later request of the pilot's.
+		return g.Held(g.t.Context(), seen, time.Hour)[seen[0]].GetUsage().GetReadBytes() == 1
 	})
 }
 

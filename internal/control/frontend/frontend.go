@@ -104,7 +104,11 @@ func Read[T any](ctx context.Context, svc *Server, fn func(pebble.Reader) (T, er
 	if err := svc.Log.Barrier(ctx); err != nil {
 		return result, err
 	}
-	err = svc.Log.View(func(r pebble.Reader) (err error) {
+	view := svc.Log.View
+	if told := OutageOf(ctx).Told; told != nil {
+		view = told.View
+	}
+	err = view(func(r pebble.Reader) (err error) {
 		result, err = fn(r)
 		return err
 	})

@@ -48,8 +48,9 @@ type Service struct {
 	entries, states *http.Transport
 
 	mu      sync.Mutex
-	office  *office       // nil unless this member leads
-	changed chan struct{} // closed and replaced when the office has anything new to say
+	office  *office        // nil unless this member leads
+	told    *replica.Still // the newest state that an Await has let out under this office
+	changed chan struct{}  // closed and replaced when the office has anything new to say
 }
 
 // New returns a Service, which the caller closes.
@@ -114,24 +115,38 @@ func (s *Service) Await(ctx context.Context) error {
 	if !s.Machine.Ledger().GetRequired() {
 		return nil
 	}
-	term := s.Log.Mark().Term
-	committed, err := s.Log.Committed(term)
-	if err != nil || term == 0 {
-		return replica.ErrNotLeader
+	state, err := s.Log.Still()
+	if err != nil {
+		return err
 	}
+	defer func() { state.Release() }()
 	ctx, cancel := context.WithTimeoutCause(ctx, longestWait, errSlow)
 	defer cancel()
 	waited := s.until(ctx, func() bool {
-		if o := s.office; o == nil || o.self.Term != term {
-			_, err = s.Log.Committed(term)
+		if o := s.office; o == nil || o.self.Term != state.Term {
+			_, err = s.Log.Committed(state.Term)
 			return err != nil
-		} else if o.held >= committed {
+		} else if o.held >= state.Committed {
+			if s.told == nil || s.told.Serial < state.Serial {
+				s.told, state = state, s.told
+			}
 			return true
 		}
 		err = s.office.stalled()
 		return err != nil
 	})
 	return errors.Join(waited, err)
+}
+
+// Told returns a state that the stores have, and that reflects all that this leader has let out. The caller releases it.
+// It is nil if nothing has been let out, or if a store knows of other matchmakers, who may have told more.
+func (s *Service) Told() *replica.Still {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.told == nil || s.office.troubles(objects) != "" {
+		return nil
+	}
+	return s.told.Hold()
 }
 
 // Stalled says why nothing that is logged now could be told, if that is known.
@@ -208,7 +223,10 @@ func (s *Service) Lead(ctx context.Context) {
 	o := newOffice(&api.TailPoint{Epoch: ledger.Epoch, Group: mark.Group, Term: mark.Term, Run: mark.Run}, ledger, s.Log.Small())
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
-	defer s.update(o, func() { s.office = nil })
+	defer s.update(o, func() {
+		s.told.Release()
+		s.office, s.told = nil, nil
+	})
 	type route struct{ name, address string }
 	stops := map[route]context.CancelFunc{}
 	var listed *api.Directory

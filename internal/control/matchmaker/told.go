@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
@@ -24,6 +25,7 @@ const maxDiscarded = 1 << 30
 type keeper interface {
 	Await(context.Context) error
 	Stalled() error
+	Told() *replica.Still
 }
 
 // A telling is what a call's answer does while the stores lack what it may reflect.
@@ -31,6 +33,7 @@ type telling int
 
 const (
 	waits      telling = iota // and fails if they cannot take it. A call that is not named below does this
+	looksBack                 // as waits, but is answered from the last state that was told if they cannot. It must read the log only by frontend.Read
 	waitsIfAny                // goes out if they cannot, since an admin needs it to bring stores in
 	goesOut
 )
@@ -43,6 +46,9 @@ func tellingOf(path string) telling {
 		return goesOut
 	case service == api.DispatchName, path == api.WarmthTellProcedure: // leases live on these; the dispatcher holds back its own news
 		return goesOut
+	case path == api.TasksStatusProcedure, path == api.TasksListTasksProcedure, path == api.TasksJobsProcedure, path == api.TasksShowProcedure,
+		path == api.OutputsWhereaboutsProcedure:
+		return looksBack
 	}
 	return waits
 }
@@ -62,8 +68,13 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 			h.ServeHTTP(w, r)
 		case waitsIfAny:
 			h.ServeHTTP(checkedWriter{w, func() error { _ = tail.Await(r.Context()); return nil }}, r)
-		case waits:
+		case waits, looksBack:
 			if err := tail.Stalled(); err != nil { // so that what is refused for long has no effect
+				if told := toldFor(tail, r); told != nil {
+					defer told.Release()
+					h.ServeHTTP(w, r.WithContext(frontend.During(r.Context(), frontend.Outage{Told: told, Cause: err})))
+					return
+				}
 				// A caller whose body is left unread sees a broken connection, and not the cause.
 				_, _ = io.CopyN(io.Discard, node.Unstalled(w, r, dial.MatchmakerSilence), maxDiscarded)
 				refuse(err)
@@ -87,6 +98,13 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 			refuse(refusal)
 		}
 	})
+}
+
+func toldFor(tail keeper, r *http.Request) *replica.Still {
+	if tellingOf(r.URL.Path) != looksBack {
+		return nil
+	}
+	return tail.Told()
 }
 
 // A checkedWriter calls check before anything goes out, and drops that if it fails.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
 )
 
 // A fakeTail has what a handler may have read only while kept is set.
@@ -30,6 +31,8 @@ func (f *fakeTail) Stalled() error {
 	}
 	return nil
 }
+
+func (f *fakeTail) Told() *replica.Still { return nil }
 
 func TestNothingIsToldThatTheStoresLack(t *testing.T) {
 	answers := map[string]func(http.ResponseWriter){

@@ -37,6 +37,10 @@ type Replica struct {
 	leaderAlive atomic.Bool // since the last tick
 	verified    atomic.Bool // every table has been read since the start
 	receiving   sync.Mutex  // held while a snapshot is staged
+	stills      struct {
+		sync.Mutex
+		taken uint64
+	}
 
 	mu        sync.Mutex
 	stopped   bool

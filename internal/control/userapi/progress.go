@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/progress"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/platform/auth"
@@ -18,6 +19,12 @@ const mostSurveyed = 50
 
 // addProgress says of some tasks how far they have got. It never fails, since their counts matter more.
 func (svc *Service) addProgress(ctx context.Context, tasks ...*api.TaskStatus) {
+	if frontend.OutageOf(ctx).Cause != nil { // figures may be of a state that cannot be told
+		for _, s := range tasks {
+			progress.Figures{}.Fill(s, time.Now())
+		}
+		return
+	}
 	surveys, now, fresh := map[*api.TaskStatus]*progress.Survey{}, time.Now(), time.Hour
 	var stepping []*api.Attempt
 	_ = svc.Log.View(func(r pebble.Reader) error {

@@ -42,7 +42,11 @@ func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.Ta
 	status, err := poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
 		s, err := frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
 		delivering := s.GetState() == queue.Done && s.Copying()
-		return svc.withUnsaved(s), s.GetState() != queue.Queued && s.GetState() != queue.Running && !delivering, err
+		settled := s.GetState() != queue.Queued && s.GetState() != queue.Running && !delivering
+		if !settled && req.GetWaitS() > 0 { // it would wait in vain, and not know why
+			err = cmp.Or(err, frontend.OutageOf(ctx).Cause)
+		}
+		return svc.withUnsaved(s), settled, err
 	})
 	if err == nil {
 		svc.addProgress(ctx, status)

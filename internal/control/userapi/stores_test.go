@@ -3,7 +3,6 @@ package userapi_test
 import (
 	"crypto/rand"
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -126,7 +125,5 @@ func TestTheCheckWaitsForAsManyCopiesAsTheSettingsAsk(t *testing.T) {
 	g.awaitCheck("")
 	g.Kill("store-0")
 	g.Kill("store-1")
-	must(0, os.RemoveAll(g.Process("store-1").Dir))(t)
-	must(0, g.Start("store-1"))(t) // with nothing, since users get no answer while only one store is up
 	g.Run("get", task, "out")
 }
