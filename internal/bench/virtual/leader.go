@@ -89,7 +89,7 @@ func (w *world) lead() {
 			}
 			w.sched.Adopt(p.id, w.tasks[a.id.Task].spec, spec, w.now-a.bound)
 			if a.movable {
-				w.sched.SetMovable(a.id, a.stalledS)
+				w.sched.SetMovable(a.id, a.waited(w.now))
 			}
 		}
 	}

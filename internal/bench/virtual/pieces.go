@@ -61,8 +61,8 @@ func (w *world) observe(a *attempt) {
 			usage.Read = int64(w.dataBytes(a.job.job) * (reached - a.from) / max(a.job.ComputeS, 1e-9))
 		}
 		w.sched.Observe(a.id, usage)
-		if a.movable {
-			w.sched.SetMovable(a.id, a.stalledS)
+		if a.movable = a.job.Checkpoints && !a.job.Divisible() && usage.Computed > w.CheckpointIntervalS; a.movable {
+			w.sched.SetMovable(a.id, a.waited(w.now))
 		}
 		if reached > a.from {
 			w.selections.teach(&w.tasks[a.id.Task])

@@ -236,11 +236,9 @@ func (w *world) launch(j *unit, b schedule.Binding) *attempt {
 		w.after(start, func() { w.observe(a) })
 	}
 	w.after(start, func() { w.advance(a) })
-	if j.Checkpoints && !j.Divisible() {
+	if j.Checkpoints && !j.Divisible() && !w.extended { // where observe sees to it
 		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
-			if a.movable = a.state != over; a.movable && w.extended {
-				w.sched.SetMovable(a.id, a.stalledS)
-			} else if a.movable {
+			if a.movable = a.state != over; a.movable {
 				w.sched.SetMovable(a.id, 0)
 			}
 		})
@@ -321,6 +319,14 @@ func (a *attempt) reached(now float64) float64 {
 		return a.done
 	}
 	return min(a.done+now*a.pace-a.since*a.pace, a.until)
+}
+
+// waited is how long a has waited for its inputs.
+func (a *attempt) waited(now float64) float64 {
+	if a.state == stalled || a.state == reading {
+		return a.stalledS + now - a.since
+	}
+	return a.stalledS
 }
 
 // computedS is how long a has taken to get so far, without its waits.

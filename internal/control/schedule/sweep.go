@@ -116,6 +116,7 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.Group.Work += j.Work()
 		j.Weigh(1)
 		j.SetHome(home)
+		s.state.Rewindow(j.Task)
 	}
 	avoided := len(j.Avoid) > 0
 	s.state.Forgive(j)

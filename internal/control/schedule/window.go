@@ -133,7 +133,7 @@ func (s *Scheduler) fill() (more bool) {
 		}
 		f, n := s.state.Feeds[0], uint32(chunk)
 		if full() {
-			if !f.Pressing() {
+			if sample := f.Unseen() && len(s.state.Window) < limit+limit/8 && s.inputs < inputsPerJob*limit; !sample && !f.Pressing() {
 				return false
 			}
 			n = state.FeedFloor
@@ -236,6 +236,7 @@ func (s *Scheduler) admit(j *state.Job) {
 	j.Feed.Windowed++
 	j.Feed.Inputs += len(j.Inputs)
 	g.Requeue(j.Feed)
+	g.Rewindow(t)
 	g.Index(j)
 	s.countWaiting(j, 1)
 	if g.Counted == 1 {
@@ -280,6 +281,7 @@ func (s *Scheduler) drop(j *state.Job) {
 	j.Feed.Windowed--
 	j.Feed.Inputs -= len(j.Inputs)
 	g.Requeue(j.Feed)
+	g.Rewindow(t)
 }
 
 // homing is a job's wait for a slot in the region that holds its checkpoint or its parts. After it those may follow the job over a link.

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"container/heap"
 	"math/bits"
 
@@ -10,15 +9,15 @@ import (
 
 // A feed is one user's jobs of one class and priority. Those outside the window cost only their spans.
 type feed struct {
-	User         *User
-	Class        *Class
-	small, large spanList // by the size of the task: the former go first
-	Outside      int
-	counted      int  // in Grid.outside
-	runnable     bool // it is counted in Grid.runnable
-	Windowed     int
-	Inputs       int // of those in the window
-	pos          int // in Grid.Feeds, or -1
+	User     *User
+	Class    *Class
+	backlogs backlogs
+	work     float64 // of those
+	counted  float64 // in Grid.outside
+	runnable bool    // it is counted in Grid.runnable
+	Windowed int
+	Inputs   int // of those in the window
+	pos      int // in Grid.Feeds, or -1
 }
 
 type feedKey struct {
@@ -63,11 +62,11 @@ func (s *Grid) coarse(memory int64) int64 {
 	return rounded
 }
 
-// head returns the span that is next, or nil.
-func (f *feed) head() *queuedSpan { return cmp.Or(f.small.first, f.large.first) }
+// Unseen reports whether f's next task has too few jobs in the window to be judged by.
+func (f *feed) Unseen() bool { return f.backlogs[0].depth == 0 }
 
 // Pressing reports whether f has jobs that must enter the window even if it is full.
-func (f *feed) Pressing() bool { return f.Presses(f.head().Task) }
+func (f *feed) Pressing() bool { return f.Presses(f.backlogs[0].task) }
 
 // Presses reports whether a job of t in f must enter the window even if it is full.
 func (f *feed) Presses(t *Task) bool {
@@ -76,11 +75,11 @@ func (f *feed) Presses(t *Task) bool {
 
 // Requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
 func (s *Grid) Requeue(f *feed) {
-	open := f.head() != nil && len(f.Class.Shapes) > 0
+	open := len(f.backlogs) > 0 && len(f.Class.Shapes) > 0
 	s.outside -= f.counted
 	f.counted = 0
 	if open {
-		f.counted = f.Outside
+		f.counted = f.work
 	}
 	s.outside += f.counted
 	if runnable := len(f.Class.Shapes) > 0 && (open || f.Windowed > 0); runnable && !f.runnable {
@@ -96,6 +95,9 @@ func (s *Grid) Requeue(f *feed) {
 	case f.pos >= 0:
 		heap.Remove(&s.Feeds, f.pos)
 	}
+	if len(s.Feeds) == 0 { // but for rounding it is so already
+		s.outside = 0
+	}
 }
 
 // Runnable reports whether any waiting job is of a class that fits a pilot.
@@ -107,6 +109,9 @@ func (h feedHeap) Len() int { return len(h) }
 
 func (h feedHeap) Less(a, b int) bool {
 	if p, q := h[a].Pressing(), h[b].Pressing(); p != q {
+		return p
+	}
+	if p, q := h[a].Unseen(), h[b].Unseen(); p != q {
 		return p
 	}
 	return h[a].Windowed < h[b].Windowed

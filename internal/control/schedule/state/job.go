@@ -12,10 +12,10 @@ import (
 type Task struct {
 	spec.Task
 	Owner    *User
-	Waiting  []*Job        // those in the window
-	Outside  int           // the jobs in its spans
-	Aside    int           // those that are left to regions which are away
-	spans    []*queuedSpan // in no particular order
+	Waiting  []*Job // those in the window
+	Outside  int    // the jobs in its spans
+	Aside    int    // those that are left to regions which are away
+	backlogs []*backlog
 	RunTimes forecast.Task
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite

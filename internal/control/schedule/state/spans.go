@@ -1,86 +1,122 @@
 package state
 
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
 // A Span is some consecutive jobs of a task.
 type Span struct {
 	Task     *Task
 	From, To uint32
 }
 
-// A queuedSpan is a Span in a feed. Its task knows it too, so that neither adding one nor closing a task looks at other tasks'.
-type queuedSpan struct {
-	Span
-	feed       *feed
-	prev, next *queuedSpan
-	inTask     int
+// A backlog is the jobs of one task in one feed that are outside the window.
+type backlog struct {
+	task   *Task
+	feed   *feed
+	spans  []Span // in the order of their arrival
+	jobs   int
+	each   float64 // the core-seconds that one is expected to take
+	depth  int     // how many times FeedFloor of its task's jobs are in the window; -1 if the task is small
+	serial uint64
+	pos    int // in its feed
 }
 
-// A spanList holds spans in the order of their arrival.
-type spanList struct{ first, last *queuedSpan }
+// backlogs are a feed's, in a heap. Small tasks come first, and then those with least in the window. So the planner sees
+// some of every task, however deep the queue, and one that it runs early gets the places that its jobs leave.
+type backlogs []*backlog
 
-// listOf returns the list of f that is for t's spans.
-func (f *feed) listOf(t *Task) *spanList {
+func (h backlogs) Len() int { return len(h) }
+
+func (h backlogs) Less(a, b int) bool {
+	return cmp.Or(cmp.Compare(h[a].depth, h[b].depth), cmp.Compare(h[a].serial, h[b].serial)) < 0
+}
+
+func (h backlogs) Swap(a, b int) {
+	h[a], h[b] = h[b], h[a]
+	h[a].pos, h[b].pos = a, b
+}
+
+func (h *backlogs) Push(x any) {
+	b := x.(*backlog)
+	b.pos, *h = len(*h), append(*h, b)
+}
+
+func (h *backlogs) Pop() any {
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return nil
+}
+
+func (t *Task) depth() int {
 	if t.Small() {
-		return &f.small
+		return -1
 	}
-	return &f.large
+	return len(t.Waiting) / FeedFloor
 }
 
 // Postpone leaves jobs outside the window until f's turn comes.
 func (s *Grid) Postpone(f *feed, sp Span) {
-	t, l := sp.Task, f.listOf(sp.Task)
-	if l.last != nil && l.last.Task == t && l.last.To == sp.From {
-		l.last.To = sp.To
-	} else {
-		q := &queuedSpan{Span: sp, feed: f, prev: l.last, inTask: len(t.spans)}
-		*l.after(l.last), l.last, t.spans = q, q, append(t.spans, q)
+	t := sp.Task
+	at := slices.IndexFunc(t.backlogs, func(b *backlog) bool { return b.feed == f })
+	if at < 0 {
+		s.Serial++
+		at, t.backlogs = len(t.backlogs), append(t.backlogs, &backlog{task: t, feed: f, each: s.Length, depth: t.depth(), serial: s.Serial})
+		heap.Push(&f.backlogs, t.backlogs[at])
 	}
-	f.Outside += int(sp.To - sp.From)
-	t.Outside += int(sp.To - sp.From)
-	s.Requeue(f)
+	b := t.backlogs[at]
+	if last := len(b.spans) - 1; last >= 0 && b.spans[last].To == sp.From {
+		b.spans[last].To = sp.To
+	} else {
+		b.spans = append(b.spans, sp)
+	}
+	s.resize(b, int(sp.To-sp.From), b.each)
 }
 
 // Next takes up to n jobs off the front of f, which must have some.
-func (s *Grid) Next(f *feed, n uint32) Span { return s.take(f.head(), n) }
-
-// DropSpans forgets the jobs of t that are outside the window.
-func (s *Grid) DropSpans(t *Task) {
-	for len(t.spans) > 0 {
-		q := t.spans[len(t.spans)-1]
-		s.take(q, q.To-q.From)
+func (s *Grid) Next(f *feed, n uint32) Span {
+	b := f.backlogs[0]
+	first := &b.spans[0]
+	taken := Span{b.task, first.From, first.From + min(n, first.To-first.From)}
+	if first.From = taken.To; first.From == first.To {
+		b.spans = b.spans[1:]
 	}
-}
-
-// take removes up to n jobs from the start of q, and q itself if that leaves none.
-func (s *Grid) take(q *queuedSpan, n uint32) Span {
-	f, t := q.feed, q.Task
-	taken := Span{t, q.From, q.From + min(n, q.To-q.From)}
-	q.From = taken.To
-	if q.From == q.To {
-		l := f.listOf(t)
-		*l.after(q.prev), *l.before(q.next) = q.next, q.prev
-		last := len(t.spans) - 1
-		moved := t.spans[last]
-		t.spans[q.inTask], moved.inTask = moved, q.inTask
-		t.spans[last], t.spans = nil, t.spans[:last]
-	}
-	f.Outside -= int(taken.To - taken.From)
-	t.Outside -= int(taken.To - taken.From)
-	s.Requeue(f)
+	s.resize(b, -int(taken.To-taken.From), b.each)
 	return taken
 }
 
-// after returns the link that follows q, or that starts the list if q is nil.
-func (l *spanList) after(q *queuedSpan) **queuedSpan {
-	if q == nil {
-		return &l.first
+// DropSpans forgets the jobs of t that are outside the window.
+func (s *Grid) DropSpans(t *Task) {
+	for _, b := range slices.Backward(t.backlogs) {
+		b.spans = nil
+		s.resize(b, -b.jobs, b.each)
 	}
-	return &q.next
 }
 
-// before returns the link that goes back from q, or that ends the list if q is nil.
-func (l *spanList) before(q *queuedSpan) **queuedSpan {
-	if q == nil {
-		return &l.last
+// Rewindow takes word that t's jobs in the window have changed. They stand for those outside.
+func (s *Grid) Rewindow(t *Task) {
+	for _, b := range t.backlogs {
+		each := b.each
+		if len(t.Waiting) > 0 {
+			each = float64(t.Waiting[0].Whole) * float64(b.feed.Class.Slot.Cores)
+		}
+		if depth := t.depth(); depth != b.depth || each != b.each {
+			b.depth = depth
+			heap.Fix(&b.feed.backlogs, b.pos)
+			s.resize(b, 0, each)
+		}
 	}
-	return &q.prev
+}
+
+// resize counts so many more jobs in b, and drops it if it has no spans left.
+func (s *Grid) resize(b *backlog, more int, each float64) {
+	f, t := b.feed, b.task
+	f.work += float64(b.jobs+more)*each - float64(b.jobs)*b.each
+	b.jobs, b.each, t.Outside = b.jobs+more, each, t.Outside+more
+	if len(b.spans) == 0 {
+		heap.Remove(&f.backlogs, b.pos)
+		t.backlogs = Without(t.backlogs, b)
+	}
+	s.Requeue(f)
 }
