@@ -21,8 +21,8 @@ type sweep struct {
 
 const (
 	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, and a quarter of that past easyVisits. It makes more,
-	// up to topRate, if it would otherwise come round less than roundsPerJob times in a typical job's time. Half as often is enough
-	// if there are very many, and a third of that while the queue will last for roundsLeft.
+	// up to topRate, if it would otherwise come round less than roundsPerJob times in a typical job's time. A third as often is enough
+	// while the queue will last for roundsLeft, and half of either if there are very many.
 	easyVisits   = 3000
 	roundsLeft   = 32
 	leastPeriod  = 0.5
@@ -40,10 +40,10 @@ func (s *Scheduler) sweepSize() float64 {
 func (s *Scheduler) sweepPeriod() float64 {
 	size := s.sweepSize()
 	usual := s.state.Length / roundsPerJob
+	usual = max(usual, min(3*usual, s.state.Remaining()/roundsLeft))
 	if size > 500_000 {
 		usual *= 2
 	}
-	usual = max(usual, min(3*usual, s.state.Remaining()/roundsLeft))
 	easy := max(size/easyRate, 4*(size-easyVisits)/easyRate)
 	return max(leastPeriod, min(easy, usual), size/topRate)
 }
@@ -105,7 +105,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 
 func (s *Scheduler) reviewJob(j *state.Job) {
 	whole := s.state.Forecast.Length(&j.Task.RunTimes, j.Features)
-	if math.Abs(whole/float64(j.Whole)-1) > 0.02 {
+	if math.Abs(whole/float64(j.Whole)-1) > 0.02 || j.Feared() > 1.05*float64(j.Urgency) {
 		home := j.Home
 		j.SetHome(nil)
 		j.Weigh(-1)
@@ -118,16 +118,10 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.SetHome(home)
 		s.state.Rewindow(j.Task)
 	}
-	avoided := len(j.Avoid) > 0
 	s.state.Forgive(j)
 	s.stager.ReviewJob(j)
 	s.place(j)
 	s.stocks.consider(j)
-	for i, sp := range j.Spots {
-		if sp.Lane != nil && avoided { // it may have stopped waiting for another machine
-			s.state.Regions[i].Stir()
-		}
-	}
 }
 
 // place brings what j needs up to date, and posts it.

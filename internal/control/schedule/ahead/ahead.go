@@ -9,6 +9,8 @@
 package ahead
 
 import (
+	"slices"
+
 	"math"
 
 	"example.org/tess/internal/control/schedule/staging"
@@ -48,6 +50,9 @@ func (p *Planner) Plan() {
 	for len(p.regions) < len(g.Regions) {
 		p.regions = append(p.regions, region{cores: 1})
 		p.cover()
+	}
+	if g.Now < p.next && !slices.ContainsFunc(p.regions, func(r region) bool { return len(r.errand.orders) > 0 }) {
+		return
 	}
 	busy := p.busySources()
 	p.giveWay(busy)

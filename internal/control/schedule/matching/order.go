@@ -39,8 +39,13 @@ func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
 	}
 	if t != state.Unposted {
 		r.Boards[t].Add(j, r.Index, rank)
-		r.Stirred[t] = r.Stirred[t] || !seen
+		r.Stirred[t] = r.Stirred[t] || !seen && !behindMany(j, r)
 	}
+}
+
+// behindMany reports whether r's idle pilots are many, and have passed over many jobs like j. It can wait for their next regular look.
+func behindMany(j *state.Job, r *state.Region) bool {
+	return len(r.Offers) > fewOffers && len(j.Spots[r.Index].Lane.Posts) > 16
 }
 
 // post returns the board of r on which j belongs, and its rank there, lowest first.

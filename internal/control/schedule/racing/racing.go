@@ -77,6 +77,7 @@ func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
 // Host returns the idle pilot on which j would beat v, which runs the same steps, if there is one.
 func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	p := s.Prospect(v)
+	j.Need.Band = v.Job.Need.Band
 	return s.hostFor(v, j, p, p.Again, false)
 }
 
@@ -168,7 +169,8 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 			p := o.Pilots[i]
 			p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
 			speed := s.Speeds.Speed(p)
-			if speed > most && p.Machine.Host != apart.Machine.Host && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) {
+			if speed > most && p.Machine.Host != apart.Machine.Host && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
+				j.Need.Band.Within(s.ReadBand(r, p.Machine.Site)) {
 				best, most = p, speed
 			}
 		}

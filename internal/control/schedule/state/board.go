@@ -22,6 +22,7 @@ type Seat struct {
 	Lanes       []*lane // in the order of their heads
 	Share       float64 // the user's, when the seat was last moved
 	stale       bool
+	loose       bool // it has lost a lane since Own was worked out
 	Own, Below  Size // least over its own lanes, and over its subtree
 	Left, Right *Seat
 }
@@ -31,6 +32,7 @@ type lane struct {
 	Seat     *Seat
 	class    *Class
 	life     float32 // that they need
+	band     Band
 	reserved bool
 	region   int
 	at       int // in its seat
@@ -68,11 +70,11 @@ func (p post) Before(q post) bool {
 func (b *board) Add(j *Job, region int, rank float64) {
 	st, reserved := cmp.Or(b.anyone, j.Task.Owner).seat(b), j.Reserved != nil
 	at := slices.IndexFunc(st.Lanes, func(l *lane) bool {
-		return l.class == j.Class && l.life == j.Need.Life && l.reserved == reserved && l.least.Band == j.Need.Band
+		return l.class == j.Class && l.life == j.Need.Life && l.reserved == reserved && l.band == j.Need.Band
 	})
 	if at < 0 {
 		at = len(st.Lanes)
-		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, reserved: reserved, region: region, at: at, least: nothing()})
+		st.Lanes = append(st.Lanes, &lane{Seat: st, class: j.Class, life: j.Need.Life, band: j.Need.Band, reserved: reserved, region: region, at: at, least: nothing()})
 		if at == 0 {
 			st.Share, st.Own = st.User.Share, j.Need
 			b.Root = b.Root.insert(st)
@@ -106,10 +108,8 @@ func (l *lane) Remove(j *Job) {
 	for _, later := range st.Lanes[l.at:] {
 		later.at--
 	}
-	if len(st.Lanes) == 0 {
+	if st.loose = len(st.Lanes) > 0; !st.loose {
 		st.Board.Root = st.Board.Root.delete(st)
-	} else {
-		st.summarize()
 	}
 }
 
@@ -216,6 +216,9 @@ func (st *Seat) best(q *Query) *Job {
 			best = p
 		}
 	}
+	if best.Job == nil && st.loose {
+		st.summarize()
+	}
 	return best.Job
 }
 
@@ -250,6 +253,7 @@ func (l *lane) first(q *Query) post {
 // summarize brings the summaries of a seat in the treap, and of its ancestors, up to date.
 func (st *Seat) summarize() {
 	own := nothing()
+	st.loose = false
 	for _, l := range st.Lanes {
 		own = own.Least(l.least)
 	}

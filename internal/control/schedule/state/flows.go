@@ -58,6 +58,7 @@ type taskFlows struct {
 // gridFlows is what is known of all regions' flows together.
 type gridFlows struct {
 	thinnest    [balance.Flows]float64 // the least that a pipe has lately carried for each core behind it; 0 if none has a limit
+	perCore     float64                // what all caches can send, for each core
 	faded       float64                // when that was last let rise
 	lastStored  float64                // when the latest upload that has ended began
 	wrote, read float64                // by the first jobs of recent tasks
@@ -111,6 +112,14 @@ func (s *Grid) flowsOf(j *Job) (bytes [balance.Flows]float64) {
 		bytes[balance.Delivered] = bytes[balance.Written]
 	}
 	return bytes
+}
+
+// readTime is how long j may wait for busy caches, which then give each reader a few cores' share.
+func (s *Grid) readTime(j *Job) float64 {
+	if s.perCore == 0 {
+		return 0
+	}
+	return 2 * queueing * s.flowsOf(j)[balance.Read] / s.perCore
 }
 
 // negligible is the part of the thinnest pipe that jobs may need, if all are alike, and not count.

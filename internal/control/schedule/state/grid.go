@@ -121,6 +121,10 @@ func (s *Grid) Rebalance() {
 		r.Hunger = max(0, 1-r.Queued()/s.Length)
 	}
 	s.Capacity = max(s.Capacity, 1)
+	s.perCore = 0
+	for _, r := range s.Regions {
+		s.perCore += r.serving / s.Capacity
+	}
 	w := &s.Weights
 	for range passesPerCall {
 		s.Plan.Improve(balance.Shape{Stiffness: w.Stiffness, Convexity: w.Convexity, LinkShare: w.LinkShare, Toll: w.Toll, Tail: w.Tail * s.Length}, s.Length/3)

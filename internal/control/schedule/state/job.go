@@ -153,6 +153,9 @@ func (s *Grid) Estimate(j *Job) {
 	length := balance.Amount(max(whole*float64(j.Share), float64(j.AtLeast)))
 	j.Whole, j.Length = float32(whole), float32(max(balance.Amount(forecast.Left(length, j.Done)), 1e-3))
 	urgency := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, max(length, 1e-3), j.Done)
+	if !j.Divisible() {
+		urgency = max(urgency, j.Feared()) + s.readTime(j)
+	}
 	switch {
 	case j.Divisible():
 		urgency /= float64(j.End - j.Next)
@@ -160,6 +163,16 @@ func (s *Grid) Estimate(j *Job) {
 		urgency += s.Weights.Unsaved * length
 	}
 	j.Urgency = float32(urgency)
+}
+
+// Feared is how long j may have left, going by how long others of its task have run. That counts until most have finished, since the first to finish are the shortest.
+func (j *Job) Feared() float64 {
+	const few, beyond, most = 8, 1.3, 4
+	t := j.Task
+	if j.Divisible() || t.RunTimes.Finished >= few && 2*t.RunTimes.Finished > t.Begun {
+		return 0
+	}
+	return min(beyond*t.LongestRun, most*float64(j.Whole))*float64(j.Share) - j.Done
 }
 
 // A run is an attempt that has been given a pilot.
