@@ -169,15 +169,20 @@ func TestALeaderThatHasBeenDeposedUnawaresAllowsNoEviction(t *testing.T) {
 	leading.Go(func() { s.Lead(ctx) })
 	defer leading.Wait()
 	defer depose()
-	waittest.Until(t, "the generation to take a snapshot", func() bool {
-		_, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}})
-		return err == nil
-	})
-	for range 2 { // a repeat is no different
-		if resp, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 2, Files: []uint64{1}, Parts: []uint64{0}, Evicting: []uint64{1}}); err == nil {
-			t.Fatalf("it answers %v", resp)
+	waittest.Until(t, "two refusals to follow a snapshot", func() bool {
+		if _, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}}); err != nil {
+			return false
 		}
-	}
+		for range 2 { // a repeat is no different
+			resp, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 2, Files: []uint64{1}, Parts: []uint64{0}, Evicting: []uint64{1}})
+			if resp.GetNeedSnapshot() { // a sweep has dropped the cache, which is in no directory
+				return false
+			} else if err == nil {
+				t.Fatalf("it answers %v", resp)
+			}
+		}
+		return true
+	})
 }
 
 func TestASilentPilotsFilesAreRetainedUntilItsAttemptIsGivenUp(t *testing.T) {

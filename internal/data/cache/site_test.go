@@ -122,7 +122,7 @@ func TestASitesCacheServesOnlyThoseWhomTheRegionWould(t *testing.T) {
 
 func TestASitesCacheIsPassedByWhileItIsSlowOrDead(t *testing.T) {
 	r := newRegion(t, shortLease, 1, 1, 1<<30)
-	site, f := r.startSite(1<<30), r.add(200*block)
+	site, f := r.startSite(1<<30), r.add(crawlSize) // long enough for a second sample, if the region stalls during the first
 	used := func() bool {
 		before := site.sent.Load()
 		r.read(f)

@@ -29,7 +29,7 @@ type rack struct {
 }
 
 func newRack(t *testing.T) *rack {
-	r, specs := new(rack), []disks.Spec{{Dir: t.TempDir()}, {Dir: t.TempDir()}, {Dir: t.TempDir()}}
+	r, specs := new(rack), []disks.Spec{{Dir: waittest.QuietDir(t)}, {Dir: waittest.QuietDir(t)}, {Dir: waittest.QuietDir(t)}}
 	r.grid = newGrid(t, Config{Sync: func(f *os.File) error {
 		if !strings.HasPrefix(f.Name(), specs[0].Dir) {
 			return nil

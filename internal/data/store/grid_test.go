@@ -71,7 +71,7 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 	g.Matchmaker.Handle(path, custody, auth.Control, api.Role_ROLE_STORE)
 	var nodes []*node.Node
 	for i, site := range sites {
-		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site, Address: address(t)}}
+		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site, Address: address(t), Dir: waittest.QuietDir(t)}}
 		if region, _, ok := strings.Cut(site, "-"); ok { // as in r0-a
 			s.Region = region
 		}

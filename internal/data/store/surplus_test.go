@@ -167,7 +167,7 @@ func TestADecisionThatComesLateTakesNoCopyThatIsCounted(t *testing.T) {
 func TestAStoreThatReturnsWithAnOldDiskObeysNoOldDecision(t *testing.T) {
 	t.Parallel()
 	g, stored, keepers, third := withSurplus(t)
-	all, old := []*api.Stored{stored}, t.TempDir()+"/old"
+	all, old := []*api.Stored{stored}, waittest.QuietDir(t)+"/old"
 	third.stop()
 	check(t, os.CopyFS(old, os.DirFS(third.Dir)))
 	g.deciding(allow)
