@@ -23,6 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/platform/seedtest"
 )
 
 // filer is a machine that keeps each command under its first eight bytes.
@@ -219,7 +220,7 @@ func (p *past) verdict(fs vfs.FS) string {
 func TestADamagedDiskIsRefusedOrIsAsItOnceWas(t *testing.T) {
 	const seeds = 50 // the last has a manifest with which Pebble hangs
 	verdicts := map[string]int{}
-	for seed := range uint64(seeds) {
+	for seed := seeds - seedtest.Count(seeds); seed < seeds; seed++ {
 		p := newPast(t, seed)
 		p.install()
 		for range 5 + seed%40 {

@@ -344,7 +344,7 @@ func simulateLostSites(seed uint64) (*world, string) {
 
 func TestSeedsWithLostSites(t *testing.T) {
 	total := map[string]int{}
-	eachRun(t, "1-24", simulateLostSites, func(seed uint64, w *world, problem string) {
+	eachRun(t, 24, simulateLostSites, func(seed uint64, w *world, problem string) {
 		if problem != "" {
 			t.Errorf("seed %d: %s", seed, problem)
 		}

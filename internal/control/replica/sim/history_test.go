@@ -177,7 +177,7 @@ func simulateCopies(seed uint64) (*world, string) {
 
 func TestSeedsWithEarlyDisksAndMovedMembers(t *testing.T) {
 	total := map[string]int{}
-	eachRun(t, "1-36", simulateCopies, func(seed uint64, w *world, problem string) {
+	eachRun(t, 36, simulateCopies, func(seed uint64, w *world, problem string) {
 		if problem != "" {
 			t.Errorf("seed %d: %s", seed, problem)
 		}

@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica/core"
 	"example.org/tess/internal/control/replica/disk"
+	"example.org/tess/internal/platform/seedtest"
 )
 
 // play starts the members, runs a story, lets the group recover, and returns the first violation.
@@ -118,13 +119,11 @@ func simulate(seed uint64, noRecovery bool) (*world, string) {
 	})
 }
 
-// eachSeed simulates the seeds in TESS_SIM_SEEDS, or a few, and reports to judge one at a time.
-func eachSeed(t *testing.T, quick string, noRecovery bool, judge func(seed uint64, w *world, problem string)) {
-	eachRun(t, quick, func(seed uint64) (*world, string) { return simulate(seed, noRecovery) }, judge)
-}
+func simulateSound(seed uint64) (*world, string) { return simulate(seed, false) }
 
-func eachRun(t *testing.T, quick string, run func(seed uint64) (*world, string), judge func(seed uint64, w *world, problem string)) {
-	from, to, _ := strings.Cut(cmp.Or(os.Getenv("TESS_SIM_SEEDS"), quick), "-")
+// eachRun simulates the seeds in TESS_SIM_SEEDS, or the first few, and reports to judge one at a time.
+func eachRun(t *testing.T, seeds uint64, run func(seed uint64) (*world, string), judge func(seed uint64, w *world, problem string)) {
+	from, to, _ := strings.Cut(cmp.Or(os.Getenv("TESS_SIM_SEEDS"), fmt.Sprint("1-", seedtest.Count(seeds))), "-")
 	first, err1 := strconv.ParseUint(from, 10, 64)
 	last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 64)
 	if err1 != nil || err2 != nil {
@@ -147,7 +146,7 @@ func eachRun(t *testing.T, quick string, run func(seed uint64) (*world, string),
 
 func TestSeeds(t *testing.T) {
 	total := map[string]int{}
-	eachSeed(t, "1-60", false, func(seed uint64, w *world, problem string) {
+	eachRun(t, 60, simulateSound, func(seed uint64, w *world, problem string) {
 		if problem != "" {
 			t.Errorf("seed %d: %s", seed, problem)
 		}
@@ -160,7 +159,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	eachSeed(t, "1-6", false, func(seed uint64, w *world, _ string) {
+	eachRun(t, 6, simulateSound, func(seed uint64, w *world, _ string) {
 		if again, _ := simulate(seed, false); again.trace.Sum64() != w.trace.Sum64() {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
@@ -168,20 +167,13 @@ func TestASeedReplaysExactly(t *testing.T) {
 }
 
 func TestRandomFaultsFindTheLossWithoutTheGate(t *testing.T) {
-	runs, broken, wrong := 0, 0, 0
-	eachSeed(t, "1-60", true, func(_ uint64, _ *world, problem string) {
-		runs++
-		if problem != "" {
-			broken++
+	for seed := uint64(1); seed <= 60; seed++ {
+		if _, problem := simulate(seed, true); strings.Contains(problem, notLinearizable) {
+			t.Logf("seed %d gives clients wrong answers", seed)
+			return
 		}
-		if strings.Contains(problem, notLinearizable) {
-			wrong++
-		}
-	})
-	t.Logf("%d of %d seeds fail, %d by giving clients wrong answers", broken, runs, wrong)
-	if wrong == 0 {
-		t.Error("the simulation did not notice that recovery was off")
 	}
+	t.Error("the simulation did not notice that recovery was off")
 }
 
 // An entry is on two of three members. One returns without it, and the other is down.
