@@ -20,6 +20,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Keeping P4 when the caches are too small](refetch.md)
 - [Not evicting bound jobs' blocks](pins.md)
 - [Pricing steady cores, and two other causes of bad nights](steady-cores.md)
+- [Long unsaved runs on reclaimable machines](exposed-runs.md)
 - [Priorities among one user's tasks](priority.md)
 - [One vector for cores, memory and disk](resource-vector.md)
 - [Planning by sets of blocks](block-sets.md)

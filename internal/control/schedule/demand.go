@@ -81,7 +81,32 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64, likely ...Ma
 			return l.pilots
 		}
 	}
-	return int(math.Ceil(pilots - 1e-6))
+	for _, v := range s.races.exposed {
+		if j := v.Job; l.shape.Site == nil && s.steward.Exposed(v) && s.steward.Covers(l.shape, whole, v) && startsFor(l.shape, j) && servesOwner(next, j) {
+			pilots += 1 / math.Floor(1/j.Need.PartOf(m.Resources)+1e-9) / float64(steadyFactories(j))
+		}
+	}
+	return min(int(math.Ceil(pilots-1e-6)), l.pilots)
+}
+
+// steadyFactories counts those whose machines fit j, and are never reclaimed.
+func steadyFactories(j *state.Job) (n int) {
+	for _, sh := range j.Class.Shapes {
+		if sh.Site == nil {
+			n += sh.Factories
+		}
+	}
+	return n
+}
+
+// servesOwner reports whether one of some pilots serves j's owner.
+func servesOwner(pilots []state.Pilot, j *state.Job) bool {
+	for i := range pilots {
+		if m := &pilots[i].Machine; !m.OneUser || m.User == j.Task.Owner.Name {
+			return true
+		}
+	}
+	return false
 }
 
 // startsFor reports whether j is reason to start a pilot of a shape that it fits. GPUs are not taken from a site for their cores alone.
@@ -90,7 +115,7 @@ func startsFor(sh *state.Shape, j *state.Job) bool { return sh.Slot.GPUs == 0 ||
 // anyTakes reports whether one of some pilots serves j's owner, and is not avoided by j.
 func (s *Scheduler) anyTakes(pilots []state.Pilot, j *state.Job) bool {
 	for i := range pilots {
-		if p := &pilots[i]; (!p.Machine.OneUser || p.Machine.User == j.Task.Owner.Name) && !s.state.Avoids(j, p) {
+		if servesOwner(pilots[i:i+1], j) && !s.state.Avoids(j, &pilots[i]) {
 			return true
 		}
 	}

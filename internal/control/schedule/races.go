@@ -11,6 +11,7 @@ import (
 type races struct {
 	stragglers []*state.Run // that the sweep has found
 	racers     []*state.Run // and some runs that are not, or no longer
+	exposed    []*state.Run // and some that are no longer
 	checked    float64      // when it was last asked whether other work could use their slots
 }
 
@@ -28,6 +29,10 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 			}
 			return !v.Racing()
 		})
+		s.races.exposed = slices.DeleteFunc(s.races.exposed, func(v *state.Run) bool {
+			v.Exposed = s.steward.Exposed(v)
+			return !v.Exposed
+		})
 	}
 	for _, v := range s.races.stragglers {
 		if v.Index == 0 {
@@ -38,7 +43,8 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 			v.Leaving, v.Movable, all.Moves = true, false, append(all.Moves, v.Job.ID)
 		case racing.Race:
 			v.RaceAfter = s.state.Now + racing.LeastGainLeases*s.state.Config.Lease
-			if spec, ok := rival(v.Job.ID); ok && s.runs[spec.ID] == nil {
+			spec, ok := rival(v.Job.ID)
+			if v.Unraceable = !ok; ok && s.runs[spec.ID] == nil {
 				all.Races = append(all.Races, s.race(v, spec)...)
 			}
 		case racing.None:

@@ -129,6 +129,9 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		if v.Index > 0 && s.steward.Judge(v) != racing.None {
 			s.races.stragglers = append(s.races.stragglers, v)
 		}
+		if len(s.supplies) > 0 && !v.Exposed && s.steward.Exposed(v) {
+			v.Exposed, s.races.exposed = true, append(s.races.exposed, v)
+		}
 	}
 	clear(s.sweep.runs)
 	s.sweep.runs = s.sweep.runs[:0]

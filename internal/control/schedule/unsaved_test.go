@@ -120,11 +120,11 @@ func TestALongJobLeavesTheOnlySteadyMachineIfItFailedThere(t *testing.T) {
 	}
 }
 
-func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.T) {
+func TestAJobOfRareSavesWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.T) {
 	g := newRig(t, Config{})
 	g.SetSupply("f", Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}, 10)
 	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
-	task, began := g.submit(Task{User: "u"}, Job{Estimate: 7200}), g.state.Now
+	task, began := g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 7200}), g.state.Now
 	for g.state.Now < began+7000 {
 		g.expect()
 		g.Advance(g.state.Now + lease)

@@ -67,6 +67,9 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 			return state.PartialTier, float64(sp.Absent) / float64(len(j.Inputs))
 		}
 	}
+	if m.stopgap(j) {
+		return state.SurplusTier, state.Never
+	}
 	if j.Express && !j.Outranked() || j.Interrupted() || j.Merge() {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}

@@ -27,7 +27,7 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	switch {
 	case m.SteadyOnesFailed(j):
 		return 0
-	case m.risksTooMuch(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
+	case m.risksTooMuch(j) && (state.AwaitsSteady(m.Grid, j) || m.awaitsPilots(j)):
 		return state.Steady
 	case !j.Saves && unknownLength(j) && m.steadySlotIdles(j):
 		return firstChoice
@@ -47,6 +47,16 @@ func (m *Matcher) LifeOfRacer(j *state.Job) float32 {
 	return 0
 }
 
+// Endangers reports whether v, which cannot save, has run or will run longer than a reclaim may cost.
+func (m *Matcher) Endangers(v *state.Run) bool {
+	return m.risksTooMuch(v.Job) || m.tooMuch(v.Job, m.Now-v.Started-v.Stalled)
+}
+
+// stopgap reports whether j has given up waiting for a factory's steady machines. It takes only a slot that nothing else wants.
+func (m *Matcher) stopgap(j *state.Job) bool {
+	return !j.Saves && !j.Confined() && m.risksTooMuch(j) && m.FitsSteady(j, nil) && !m.SteadyOnesFailed(j)
+}
+
 // unknownLength reports whether neither j's owner nor its task has said anything of how long it takes.
 func unknownLength(j *state.Job) bool {
 	return j.Task.RunTimes.Finished == 0 && j.Features.Estimate == 0
@@ -54,8 +64,12 @@ func unknownLength(j *state.Job) bool {
 
 // risksTooMuch reports whether j would go too long unsaved, or has lost as much already, at a risk that its owner has not chosen.
 func (m *Matcher) risksTooMuch(j *state.Job) bool {
+	return m.tooMuch(j, max(unsavedTime(j), float64(j.Lost)))
+}
+
+func (m *Matcher) tooMuch(j *state.Job, unsaved float64) bool {
 	interval := cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
-	return max(unsavedTime(j), float64(j.Lost)) >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
+	return unsaved >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j)
 }
 
 // Confines reports whether j would be kept to steady machines, of which one is known to fit it. j cannot save, and is not waiting yet.

@@ -45,6 +45,8 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	switch {
 	case moves && uncut(v) && p.Left > max(s.Remaining(), 2*LeastGainLeases*s.Config.Lease), moves && v.Saved && s.mayEndTheNight(v):
 		return Move
+	case races && s.Exposed(v) && s.steadyHost(v, *j) != nil:
+		return Race
 	case p.Left < s.Weights.Straggler*s.Remaining():
 	case moves && v.Movable && s.movePays(v, state.Prospect{Left: p.Left - p.Waits - p.Overdue}, p.Work):
 		return Move
@@ -74,8 +76,13 @@ func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
 	return s.Slow(v.Pilot) && s.pays(p, work) && j.Streamed == nil && s.HasBetter(j, v.Pilot.Shape.Region) || s.hostFor(v, j, p, work, true) != nil
 }
 
-// Host returns the idle pilot on which j would beat v, which runs the same steps, if there is one.
+// Host returns the idle pilot on which j should race v, which runs the same steps, if there is one.
 func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
+	if atRisk(v) {
+		if p := s.steadyHost(v, *j); p != nil {
+			return p
+		}
+	}
 	p := s.Prospect(v)
 	j.Need.Band = v.Job.Need.Band
 	return s.hostFor(v, j, p, p.Again, false)

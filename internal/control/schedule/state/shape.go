@@ -16,9 +16,10 @@ type Shape struct {
 	Bits uint64
 	limits
 	Pilots    int
-	Potential int  // pilots that factories could start
-	Factories int  // those factories
-	Stale     bool // a pilot has left since its limits were worked out
+	Potential int     // pilots that factories could start
+	Factories int     // those factories
+	Stale     bool    // a pilot has left since its limits were worked out
+	emptied   float64 // when the last of its pilots left
 	members   []*Pilot
 	hosts     map[string]int
 }
@@ -124,7 +125,9 @@ func (s *Grid) LeaveShape(p *Pilot) {
 	if sh.hosts[host] == 0 {
 		delete(sh.hosts, host)
 	}
-	sh.Pilots--
+	if sh.Pilots--; sh.Pilots == 0 {
+		sh.emptied = s.Now
+	}
 	s.Retire(sh)
 }
 
@@ -216,15 +219,29 @@ func (s *Grid) Feedable(j *Job, r *Region) bool {
 	return len(r.Caches) > 0 || j.Bytes == 0 || !s.Planned()
 }
 
-// supplyLeases is the least that a job waits for a factory's steady pilots, which may never start. A longer job waits its own length.
-const supplyLeases = 60
+// A factory's steady pilots may never start. A job counts on them for its own length, and at least supplyLeases.
+// One that cannot save leaves other machines idle for only pendingLeases, since it can be raced once they come.
+const (
+	supplyLeases  = 60
+	pendingLeases = 20
+)
 
 // FitsSteady reports whether r, or any region if it is nil, has or could start a machine for j that is never reclaimed.
 func (s *Grid) FitsSteady(j *Job, r *Region) bool {
+	return fitsSteady(s, j, r, true)
+}
+
+// AwaitsSteady reports whether such a machine is likely enough for j to wait beside idle reclaimable ones.
+func AwaitsSteady(s *Grid, j *Job) bool {
+	return fitsSteady(s, j, nil, j.Saves)
+}
+
+func fitsSteady(s *Grid, j *Job, r *Region, patient bool) bool {
 	return j.Class.AnyShape(r, func(sh *Shape) bool {
 		switch {
 		case sh.Site != nil, !sh.HasRoom(j), !sh.HasTime(j, s.Now), !s.Feedable(j, sh.Region):
 			return false
+		case !patient && s.Now-max(j.Entered, sh.emptied) >= pendingLeases*s.Config.Lease:
 		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
 		}
