@@ -27,7 +27,7 @@ While any steady machine in the grid fits it, however busy, it waits as before. 
 ## What it gains
 
 On a running grid with a lease of 3 s, a job with `--estimate 2h` beside pending steady pilots started after 60 s, where it would have waited two hours.
-A job with no estimate was raced on a steady pilot after 60 leases, and that attempt went on when the first pilot was killed.
+A job with no estimate was raced on a steady pilot after 170 s, and that attempt went on when the first pilot was killed.
 
 The first such run showed what the unit tests had not. On an idle grid the job was raced as a straggler just before its hour, on another reclaimable machine, and a run has only one racer.
 So any racer of a job that cannot save, on a reclaimable machine, now takes a steady one first.

@@ -12,6 +12,7 @@ import (
 type Matcher struct {
 	*state.Grid
 	stager  *staging.Stager
+	triages []triage            // by region
 	stirred [][state.Tiers]bool // by region, the boards that this Match has found changed
 }
 

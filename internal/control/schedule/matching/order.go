@@ -70,13 +70,15 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	if m.stopgap(j) {
 		return state.SurplusTier, state.Never
 	}
-	if j.Express && !j.Outranked() || j.Interrupted() || j.Merge() {
+	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
+	if j.Express && !j.Outranked() || j.Interrupted() && !m.readySooner(j, r, regret) || j.Merge() {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
-	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
-	switch {
+	switch firmness, off := m.putsOff(j, r, regret); {
 	case j.Outranked():
 		return state.MobileTier, rankAmongOwn(j, regret)
+	case off:
+		return state.SurplusTier, coarse(-firmness)
 	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
 		urgency := float64(j.Urgency)
 		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
@@ -90,7 +92,7 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
 	case regret < -m.Weights.Yield && !m.Favoured(u) && !u.HasPriorities():
-		return state.SurplusTier, coarse(-regret)
+		return state.SurplusTier, coarse(-firmness)
 	}
 	t := state.AnchoredTier
 	if regret < m.Weights.Anchored {

@@ -34,6 +34,9 @@ type Weights struct {
 	Unsaved  float64 // the part of its length that a job which cannot save needs on top
 	Anchored float64 // the regret from which a job goes before those that could move
 	Yield    float64 // the regret, below zero, from which it is left to other regions
+	Leave    float64 // and from which no claim keeps it, if it is ready in one of them
+	Long     float64 // how firmly a job that needs all of a late region's time is tied to it, as a logarithm of the regret
+	Claim    float64 // and one of a short task or a favoured user
 	Short    float64 // the time that a task may need of the whole grid and go before longer ones
 	Light    float64 // a user is light whose use and waiting work are under this part of the average
 	Lag      float64 // and lags who lacks this part of their share
@@ -57,7 +60,8 @@ func DefaultWeights() Weights {
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25, Tail: 1.2,
 		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Hurry: 10, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
-		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
+		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
+		Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
 		Slow: 0.7, Straggler: 0.65, Sooner: 1.2,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
 	}
