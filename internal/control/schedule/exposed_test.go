@@ -2,20 +2,25 @@ package schedule
 
 import "testing"
 
-var (
-	steadyCore = Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}
-	spotCore   = Machine{Resources: steadyCore.Resources, Region: "a", Reclaimable: true}
-)
+func steadyCore() Machine {
+	return Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}
+}
+
+func spotCore() Machine {
+	m := steadyCore()
+	m.Reclaimable = true
+	return m
+}
 
 func TestAJobThatProvesLongOnAReclaimableMachineIsRacedOnASteadyOne(t *testing.T) {
 	for _, saves := range []bool{false, true} {
 		g := uneven{rig: newRig(t, Config{})}
-		spot := g.join(spotCore)
+		spot := g.join(spotCore())
 		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Saves: saves}), spot})
 		g.hold("b")
 		g.join(Machine{Resources: Resources{Cores: 1}, Region: "b", Tags: []string{"b"}})
 		g.submit(Task{User: "v"}, many(100, Job{Saves: true, Estimate: 36_000, Needs: Needs{Tags: []string{"b"}}})...) // so that it is no straggler
-		steady := g.join(steadyCore)
+		steady := g.join(steadyCore())
 		if all := g.remedies(3500); len(all.Races) > 0 {
 			t.Fatalf("within the hour: %v", all)
 		}
@@ -28,8 +33,8 @@ func TestAJobThatProvesLongOnAReclaimableMachineIsRacedOnASteadyOne(t *testing.T
 
 func TestAJobStartsBesidePendingSteadyPilotsAndIsRacedWhenOneComes(t *testing.T) {
 	g := uneven{rig: newRig(t, Config{})}
-	g.SetSupply("f", steadyCore, 10)
-	spot := g.join(spotCore)
+	g.SetSupply("f", steadyCore(), 10)
+	spot := g.join(spotCore())
 	long := g.submit(Task{User: "u"}, Job{Estimate: 7200})
 	g.expect()
 	g.Advance(g.state.Now + 19*lease)
@@ -41,23 +46,23 @@ func TestAJobStartsBesidePendingSteadyPilotsAndIsRacedWhenOneComes(t *testing.T)
 	}
 	g.expect([2]uint64{long, spot})
 	g.remedies(2 * lease)
-	if n := g.Wanted("f", steadyCore, 86400); n != 1 {
+	if n := g.Wanted("f", steadyCore(), 86400); n != 1 {
 		t.Fatalf("while it runs alone, %d steady pilots are wanted", n)
 	}
-	steady := g.join(steadyCore)
+	steady := g.join(steadyCore())
 	if races := g.remedies(lease).Races; len(races) != 1 || races[0].Pilot != steady {
 		t.Fatalf("once one has come: %v", races)
 	}
-	if n := g.Wanted("f", steadyCore, 86400); n != 0 {
+	if n := g.Wanted("f", steadyCore(), 86400); n != 0 {
 		t.Errorf("once it is raced, %d more are wanted", n)
 	}
 }
 
 func TestTheWaitForSteadyPilotsStartsAgainWhenTheLastLeaves(t *testing.T) {
 	g := newRig(t, Config{})
-	g.SetSupply("f", steadyCore, 10)
-	steady := g.join(steadyCore)
-	g.join(spotCore)
+	g.SetSupply("f", steadyCore(), 10)
+	steady := g.join(steadyCore())
+	g.join(spotCore())
 	g.expect([2]uint64{g.submit(Task{User: "u"}, many(2, Job{Estimate: 7200})...), steady})
 	g.Advance(g.state.Now + 30*lease)
 	g.RemovePilot(steady)
@@ -67,10 +72,10 @@ func TestTheWaitForSteadyPilotsStartsAgainWhenTheLastLeaves(t *testing.T) {
 
 func TestAStragglerThatCannotSaveIsRacedOnASteadyMachineFirst(t *testing.T) {
 	g := uneven{rig: newRig(t, Config{})}
-	spot := g.join(spotCore)
+	spot := g.join(spotCore())
 	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 60}), spot})
-	g.join(spotCore)
-	steady := g.join(steadyCore)
+	g.join(spotCore())
+	steady := g.join(steadyCore())
 	g.Advance(g.state.Now + 3000)
 	g.match()
 	races := g.Remedies(func(id AttemptID) (Job, bool) {
