@@ -182,6 +182,20 @@ func (c *conn) unsent() int {
 
 // unread is how many bytes wait at the program's end, if some process has that open.
 func (c *conn) unread() (bytes int64, open bool) {
+	if far, known := socketAt(c.RemoteAddr(), c.LocalAddr()); known && far.Inode != 0 && far.State != unix.BPF_TCP_LISTEN {
+		if far.State == unix.BPF_TCP_CLOSE_WAIT {
+			return max(int64(far.Unread)-1, 0), true // as in unsent
+		}
+		return int64(far.Unread), true
+	}
+	if _, answers := socketAt(c.LocalAddr(), c.RemoteAddr()); answers {
+		return 0, false
+	}
+	return c.unreadInTables()
+}
+
+// unreadInTables is unread for a kernel without sock_diag. It walks all the machine's sockets, which takes milliseconds.
+func (c *conn) unreadInTables() (bytes int64, open bool) {
 	const closeWait = "08"
 	theirs, ours := fmt.Sprintf("0100007F:%04X", c.RemoteAddr().(*net.TCPAddr).Port), fmt.Sprintf("0100007F:%04X", c.LocalAddr().(*net.TCPAddr).Port)
 	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {

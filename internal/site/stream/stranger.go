@@ -21,8 +21,8 @@ func accept(l *net.TCPListener) (*net.TCPConn, error) {
 			return nil, err
 		}
 		// An end that has been closed is gone, or root's. It can read nothing, but its request may tell of a timeout.
-		owner, known := ownerOf(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
-		if own := os.Geteuid(); !known || owner == 0 || owner == own || own == 0 && owner == nobody {
+		far, known := socketAt(conn.RemoteAddr(), conn.LocalAddr())
+		if owner, own := int(far.UID), os.Geteuid(); !known || owner == 0 || owner == own || own == 0 && owner == nobody {
 			return conn, nil
 		}
 		conn.Close()
@@ -37,9 +37,21 @@ type socketID struct {
 	Cookie      uint64
 }
 
-// ownerOf returns the account that made the socket which is connected from one address to another.
-func ownerOf(from, to *net.TCPAddr) (uid int, known bool) {
+type socketState struct {
+	_, State uint8
+	_        [2]uint8
+	_        socketID
+	_        uint32
+	Unread   uint32
+	_        uint32
+	UID      uint32
+	Inode    uint32 // 0 once no process has it open
+}
+
+// socketAt describes the socket that is connected from one address to another.
+func socketAt(local, peer net.Addr) (_ socketState, known bool) {
 	const loopback = 1
+	from, to := local.(*net.TCPAddr), peer.(*net.TCPAddr)
 	id := socketID{Interface: loopback, Cookie: ^uint64(0)}
 	be.PutUint32(id.Ports[:], uint32(from.Port<<16|to.Port))
 	copy(id.Local[:], from.IP.To4())
@@ -54,17 +66,14 @@ func ownerOf(from, to *net.TCPAddr) (uid int, known bool) {
 	question.Header = unix.NlMsghdr{Len: uint32(binary.Size(question)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
 	var answer struct {
 		Header unix.NlMsghdr
-		_      [4]uint8
-		_      socketID
-		_      [3]uint32
-		UID    uint32
+		Socket socketState
 	}
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, false
+		return socketState{}, false
 	}
 	kernel := os.NewFile(uintptr(fd), "sock_diag")
 	defer kernel.Close()
 	known = binary.Write(kernel, binary.NativeEndian, question) == nil && binary.Read(kernel, binary.NativeEndian, &answer) == nil
-	return int(answer.UID), known && answer.Header.Type == unix.SOCK_DIAG_BY_FAMILY
+	return answer.Socket, known && answer.Header.Type == unix.SOCK_DIAG_BY_FAMILY
 }

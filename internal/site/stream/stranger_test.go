@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestAnotherAccountGetsNoAnswerThoughItKnowsTheURL(t *testing.T) {
@@ -38,7 +40,39 @@ func TestAnotherAccountGetsNoAnswerThoughItKnowsTheURL(t *testing.T) {
 
 func TestASocketThatHasGoneHasNoOwner(t *testing.T) {
 	gone := &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}
-	if uid, known := ownerOf(gone, gone); known {
-		t.Errorf("it is %d's", uid)
+	if socket, known := socketAt(gone, gone); known {
+		t.Errorf("it is %d's", socket.UID)
 	}
+}
+
+func TestBothWaysOfAskingTheKernelCountUnreadBytes(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	must(err)
+	defer l.Close()
+	program, err := net.DialTCP("tcp", nil, l.Addr().(*net.TCPAddr))
+	must(err)
+	tcp, err := l.AcceptTCP()
+	must(err)
+	defer tcp.Close()
+	c := &conn{Conn: tcp, tcp: tcp}
+	expect := func(what string, want int64, wantOpen bool) {
+		for _, unread := range []func() (int64, bool){c.unread, c.unreadInTables} {
+			waittest.Until(t, what, func() bool { got, open := unread(); return got == want && open == wantOpen })
+		}
+	}
+	_, err = c.Write(make([]byte, 100))
+	must(err)
+	expect("all to be unread", 100, true)
+	must(tcp.CloseWrite())
+	_, err = program.Read(make([]byte, 40))
+	must(err)
+	expect("the rest to be unread", 60, true)
+	must(program.Close())
+	expect("the end to be closed", 0, false)
 }
