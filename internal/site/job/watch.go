@@ -27,12 +27,14 @@ type watch struct {
 	steering chan sandbox.Steer
 	done     chan struct{} // closed when the run has ended
 
+	began       time.Time
 	nextMeasure time.Time
 	cpuBefore   time.Duration // used for earlier steps, by a program that stays up
 }
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
 	w = &watch{a: a, record: record, signal: syscall.SIGTERM, fatal: trace.Signalled, steering: make(chan sandbox.Steer), done: make(chan struct{})}
+	w.began, w.nextMeasure = time.Now(), time.Now().Add(time.Second/2)
 	w.pace = a.pace.Start(interval, a.progress.Position, a.meter.Stalled(), w.facts())
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
@@ -86,12 +88,12 @@ func (w *watch) loop(ctx context.Context) error {
 	}
 }
 
-// measure shows what the program has used so far. It looks every 1 to 10 s, the longer the more a look costs.
+// measure shows what the program has used so far. It looks every 1 to 10 s: the longer, the older the run is and the more a look costs.
 func (w *watch) measure() {
 	if start := time.Now(); start.After(w.nextMeasure) {
 		cpu, memory := w.a.box.Usage()
 		w.a.meter.Runs(max(cpu-w.cpuBefore, 0), memory)
-		w.nextMeasure = start.Add(min(max(time.Second, 1000*time.Since(start)), 10*time.Second))
+		w.nextMeasure = start.Add(min(max(time.Second, start.Sub(w.began)/2, 1000*time.Since(start)), 10*time.Second))
 	}
 }
 

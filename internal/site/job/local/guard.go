@@ -25,6 +25,11 @@ const rereadShare = 50
 // quickRead is a time for reading them again that any run can spare.
 const quickRead = 20 * time.Millisecond
 
+// A rereadBuffer fits a core's own cache.
+type rereadBuffer [128 << 10]byte
+
+var rereadBuffers = sync.Pool{New: func() any { return new(rereadBuffer) }} //nolint:gochecknoglobals // it holds no state
+
 // A guard tells whether files that stay on the machine from job to job are still what was verified. Any write through
 // the file system changes a file's ctime, which cannot be set back, and such a file is read again. A failing device changes
 // nothing but the bytes, so all are read again before a run's work leaves the machine. It is safe for concurrent use.
@@ -103,10 +108,11 @@ func (f *guarded) read(ranges []rangeSum) ([]rangeSum, error) {
 		return nil, err
 	}
 	defer file.Close()
-	ranges, buffer := slices.Clone(ranges), make([]byte, min(f.size+1, 256<<10))
+	ranges, buffer := slices.Clone(ranges), rereadBuffers.Get().(*rereadBuffer)
+	defer rereadBuffers.Put(buffer)
 	for i, r := range ranges {
 		sum := crc32.NewIEEE()
-		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, r.offset, r.length), buffer); err != nil {
+		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, r.offset, r.length), buffer[:]); err != nil {
 			return nil, err
 		}
 		ranges[i].sum = sum.Sum32()
