@@ -142,3 +142,23 @@ func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
 		}
 	}
 }
+
+func TestStoresWatchOnlyThoseAtWhichJobsLook(t *testing.T) {
+	r := newRegion(t, 0)
+	var stores []*service
+	for i, region := range []string{"", "", "r0"} {
+		n := r.Join(&api.Node{Name: fmt.Sprint("store-", i), Role: api.Role_ROLE_STORE, Region: region}, "")
+		stores = append(stores, newService(n, api.Role_ROLE_STORE, t.TempDir()+"/saves", limit, &testCache{}))
+		r.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
+		r.check(stores[i].open())
+	}
+	central, regional := stores[0], stores[2]
+	r.Settle(central.node)
+	if peers := central.peers(); len(peers) != 1 || peers[0].GetName() != "store-1" || len(regional.peers()) > 0 {
+		t.Errorf("a central store has the peers %v, and a region's %v", peers, regional.peers())
+	}
+	r.check(keep(t, regional.saveDir, 0, 1, state(attempt(0, 1), 1)))
+	if peers := regional.peers(); len(peers) != 2 {
+		t.Errorf("a region's store that holds a save has the peers %v", peers)
+	}
+}

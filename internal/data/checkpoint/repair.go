@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
@@ -37,13 +38,17 @@ func (s *service) serveIncarnation() {
 	}), auth.Data, s.role)
 }
 
-// peers are the other caches of a cache's region, or a store's other stores, but for those that are draining.
+// peers are the other caches of a cache's region, or the other stores at which jobs look, but for those that are draining.
+// A store at which no job looks has none unless it holds something, since each question would cross its region's link.
 func (s *service) peers() []*api.Node {
-	region := s.node.Region
+	d := s.node.Directory()
+	peers := d.Servers(s.role, s.node.Region)
 	if s.role == api.Role_ROLE_STORE {
-		region = ""
+		if peers = placement.AtCentre(d); !placement.Among(peers, d.Node(s.node.Name)) && !s.holdsFromBefore(time.Now()) {
+			return nil
+		}
 	}
-	return slices.DeleteFunc(s.node.Directory().Servers(s.role, region), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
+	return slices.DeleteFunc(peers, func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
 }
 
 // incarnations has an entry for each peer, which is empty if it gave no answer.
