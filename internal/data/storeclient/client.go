@@ -102,14 +102,15 @@ type try struct {
 // try calls do for each store in turn, round after round, until it succeeds or cannot.
 func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node, do func(*try) error) error {
 	var failing time.Time
+	var silences int
 	for round := 0; ; round++ {
 		patience := c.Patience()
 		stores := c.calls.Prefer(order(c.directory()), patience)
 		var failures []error
 		var refused, missing int
 		for i, s := range stores {
-			// Each round waits longer, in case it is the link that is slow.
-			t := &try{store: s, later: stores[i+1:], patience: patience << min(round, 4)}
+			// Each round waits longer, as does each try after two silences, in case it is the link that is slow.
+			t := &try{store: s, later: stores[i+1:], patience: patience << min(max(round, silences/2), 4)}
 			err := do(t)
 			switch status := liveness.Status(err); {
 			case err == nil, errors.Is(err, parcel.ErrSource), errors.Is(err, parcel.ErrLocal):
@@ -126,6 +127,8 @@ func (c *Client) try(ctx context.Context, order func(*api.Directory) []*api.Node
 				refused++ // one store may only be slow to learn a new key
 			case status == http.StatusNotFound, errors.Is(err, parcel.ErrCorrupt) && !t.progressed.Load():
 				missing++
+			case errors.Is(err, liveness.ErrSilent):
+				silences++
 			case status == http.StatusInsufficientStorage:
 				c.calls.Avoid(s.GetAddress(), 4*patience)
 			}

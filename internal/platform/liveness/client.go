@@ -26,6 +26,7 @@ type server struct {
 	failed  bool
 	probeAt time.Time // of one that has failed, at the earliest
 	probing bool
+	silence silence
 }
 
 // NewClient wraps client, which must have no timeout of its own.
@@ -54,6 +55,20 @@ func (c *Client) Do(req *http.Request, patience time.Duration) (*http.Response, 
 }
 
 func (c *Client) do(req *http.Request, patience, avoidFor time.Duration) (*http.Response, error) {
+	patience, err := c.awaitLife(req.Context(), req.URL, patience)
+	if err == nil {
+		return c.send(req, patience, avoidFor)
+	}
+	if req.Body != nil {
+		req.Body.Close()
+	}
+	if errors.Is(err, ErrSilent) {
+		c.Avoid(req.URL.Host, avoidFor)
+	}
+	return nil, err
+}
+
+func (c *Client) send(req *http.Request, patience, avoidFor time.Duration) (*http.Response, error) {
 	caller, address := req.Context(), req.URL.Host
 	ctx, cancel := context.WithCancelCause(caller)
 	call := &call{server: c.server(address), ctx: ctx, cancel: cancel, failed: func() {
@@ -104,6 +119,7 @@ func (c *call) gaveUp() bool { return errors.Is(context.Cause(c.ctx), ErrSilent)
 func (c *call) fail(err error) error {
 	c.failed()
 	if c.gaveUp() {
+		c.server.fellSilent()
 		return ErrSilent
 	}
 	return err

@@ -8,6 +8,8 @@ import (
 	"example.org/tess/api"
 )
 
+const healthPath = "/healthz"
+
 // Avoid puts a server last in Prefer for at least d, and then until it answers a probe.
 func (c *Client) Avoid(address string, d time.Duration) {
 	s := c.server(address)
@@ -66,7 +68,7 @@ func (c *Client) probeIfDue(address string, patience time.Duration) (avoided boo
 
 // Probe opens a connection to a server, and avoids or readmits it by its health.
 func (c *Client) Probe(ctx context.Context, address string, patience time.Duration) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+"/healthz", nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+healthPath, nil)
 	if err != nil {
 		return
 	}
