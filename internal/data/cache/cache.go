@@ -150,7 +150,6 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	for _, s := range []*notes{&c.answers, &c.callers} {
 		s.byName, s.lasts = map[string]note{}, func() time.Duration { return max(c.patience(), minProbeWait) }
 	}
-	c.standing.began = time.Now()
 	c.standing.fetches = liveness.NewJudge(func() outlier.Rule { return liveness.MoveRule(n.Directory().Lease()) })
 	c.origins, c.stores = c.newUpstream(api.Role_ROLE_ORIGIN), c.newUpstream(api.Role_ROLE_STORE)
 	c.lenders = c.newUpstream(api.Role_ROLE_CACHE)

@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -19,20 +18,8 @@ import (
 	"example.org/tess/internal/platform/outlier"
 )
 
-// Samples cross the link. Those that show nothing may take a 64th of what the cache has fetched, and of its time a 512th.
-const vainPerFetched, vainPerIdle = 64, 512
-
 // Only a brief sample grows, so that none takes a sound link for over a second.
 const sampleGrowth, briefSample = 4, time.Second / 4
-
-// unknownRate stands for the rate of a link that has yet to carry anything. Were it near zero, one unlucky sample would be the last for a long time.
-const unknownRate = 10 << 20
-
-// maySample lets one test run into debt.
-func (c *Cache) maySample() bool {
-	done := c.fetching()
-	return float64(c.standing.vain.Load()) <= float64(done.Bytes)/vainPerFetched+max(cmp.Or(done.Rate(), unknownRate), content.BlockSize)*time.Since(c.standing.began).Seconds()/vainPerIdle
-}
 
 // sampleSize is what takes an eighth of a second at some pace.
 func sampleSize(p outlier.Pace) int64 {
@@ -82,7 +69,7 @@ func (c *Cache) sampleSuppliers(ctx context.Context) error {
 					continue
 				} else if verdict == outlier.Slow {
 					c.resample(ctx, paces, server)
-				} else if c.maySample() {
+				} else if c.standing.allowance.left() && server.GetRegion() == c.node.Region || c.standing.allowance.forLink() {
 					c.settleDoubt(ctx, paces, server, servers)
 				}
 				next[name] = time.Now().Add(liveness.Patience(d.Lease()))
@@ -96,14 +83,14 @@ func (c *Cache) sampleSuppliers(ctx context.Context) error {
 func (c *Cache) resample(ctx context.Context, paces *liveness.Judge, server *api.Node) {
 	name := server.GetName()
 	bar, near := paces.Bar(name), server.GetRegion() == c.node.Region
-	if !near && !c.maySample() {
+	if !near && !c.standing.allowance.forLink() {
 		return
 	}
 	sample := c.sample(ctx, server, sampleSize(bar))
 	switch paces.Note(name, c.rank(server), sample); {
 	case lags(sample, bar):
 	case !near:
-		c.standing.vain.Add(sampleSize(bar))
+		c.standing.allowance.spend(sampleSize(bar))
 	case slices.Contains(names(c.members.matching(present)), name):
 		paces.Acquit(name)
 	}
@@ -127,7 +114,7 @@ func (c *Cache) settleDoubt(ctx context.Context, paces *liveness.Judge, server *
 		beside.Wait()
 		return own, rival
 	})
-	if c.standing.vain.Add(vain); vain == 0 {
+	if c.standing.allowance.spend(vain); vain == 0 {
 		paces.Condemn(server.GetName(), c.rank(server), own, rival)
 	}
 }

@@ -27,8 +27,7 @@ type standing struct {
 	asks, asked atomic.Int64
 	wayIn       atomic.Pointer[outlier.Pace] // its last such sample, while one is wanted
 	wayLags     atomic.Bool
-	vain        atomic.Int64 // bytes of samples that showed nothing, since began
-	began       time.Time
+	allowance   allowance
 }
 
 // watchStanding steps aside while this cache is slow, and a fit one can stand in.
@@ -38,6 +37,9 @@ func (c *Cache) watchStanding(ctx context.Context) error {
 		now := note{Sent: c.counters.sent.Load(), Fetching: c.fetching()}
 		last := own.swap(now)
 		s.fetches.Note(c.node.Name, 0, now.Fetching.Since(last.Fetching))
+		d := c.node.Directory()
+		caches := max(len(d.Servers(api.Role_ROLE_CACHE, c.node.Region)), 1)
+		s.allowance.earn(time.Now(), c.link.received.Load(), now.Fetching.Rate(), d.Region(c.node.Region).GetLinkBytesPerS()/float64(caches))
 		alone, reason := len(c.members.matching(present)) == 0, ""
 		switch c.Blocks.SetAlone(alone); {
 		case alone:
@@ -72,14 +74,14 @@ func (c *Cache) watchWayIn(ctx context.Context) error {
 		asked := slices.ContainsFunc(c.answers.fresh(), func(n note) bool { return n.AsksWayIn > 0 })
 		switch size, verdict := s.asked.Swap(0), s.fetches.Verdict(name); {
 		case s.wayLags.Load() && verdict == outlier.Slow:
-			if bar := s.fetches.Bar(name); c.maySample() {
+			if bar := s.fetches.Bar(name); s.allowance.forLink() {
 				own, _ := c.wayInLags(ctx, sampleSize(bar), bar)
 				s.fetches.Note(name, 0, own)
 			}
 			for range outlier.Looks {
 				c.awaitLook(ctx)
 			}
-		case verdict != outlier.Sound && c.maySample():
+		case verdict != outlier.Sound && s.allowance.forLink():
 			if s.wayLags.Store(c.testWayIn(ctx)); !s.wayLags.Load() {
 				s.fetches.Acquit(name)
 			}
@@ -110,7 +112,7 @@ func (c *Cache) testWayIn(ctx context.Context) bool {
 	bar := *peers[len(peers)/2].WayIn
 	for strike := 1; ; strike++ {
 		if own, lagged := c.wayInLags(ctx, size, bar); !lagged {
-			s.vain.Add(size * int64(len(peers)*len(c.originNodes())))
+			s.allowance.spend(size * int64(len(peers)*len(c.originNodes())))
 			return false
 		} else if strike == wayStrikes {
 			s.fetches.Condemn(c.node.Name, 0, own, bar)
@@ -122,7 +124,7 @@ func (c *Cache) testWayIn(ctx context.Context) bool {
 func (c *Cache) wayInLags(ctx context.Context, size int64, bar outlier.Pace) (outlier.Pace, bool) {
 	own := c.sampleWayIn(ctx, size)
 	if !lags(own, bar) {
-		c.standing.vain.Add(size * int64(len(c.originNodes())))
+		c.standing.allowance.spend(size * int64(len(c.originNodes())))
 	}
 	return own, lags(own, bar)
 }

@@ -57,7 +57,23 @@ type upstream struct {
 // source is one server, and a count of what it has sent.
 type source struct {
 	connPool
-	reads, blocks atomic.Int64
+	reads, progress atomic.Int64
+	runs, sinceLast atomic.Int64 // that are out; and bytes since its last progress
+}
+
+// pastBeats is more than a run's heartbeats add up to before it counts as stalled. HTTP/2 hands
+// over several blocks at once or none, so on a crowded link only such bytes show that they are coming.
+const pastBeats = 4 << 10
+
+func (s *source) heard(bytes int) {
+	if s.reads.Add(1); s.sinceLast.Add(int64(bytes)) > pastBeats*s.runs.Load() {
+		s.progressed()
+	}
+}
+
+func (s *source) progressed() {
+	s.sinceLast.Store(0)
+	s.progress.Add(1)
 }
 
 func (c *Cache) newUpstream(role api.Role) *upstream {
@@ -137,7 +153,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.pooledConn.reads.Add(1)
-		c.source.reads.Add(1)
+		c.source.heard(n)
 		c.link.received.Add(int64(n))
 	}
 	return n, err
@@ -149,6 +165,8 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	server := u.source(f.Address)
+	server.runs.Add(1)
+	defer server.runs.Add(-1)
 	pooledConn := server.take(f.Count * content.BlockSize)
 	defer func() { server.give(pooledConn, f.Count*content.BlockSize, ctx.Err() != nil) }()
 	stalled := stalledAfter * patience
@@ -158,13 +176,13 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	watchdog := liveness.Watch(cancel,
 		liveness.Limit{After: patience, Others: &server.reads, Err: liveness.ErrSilent},
 		liveness.Limit{After: cutAfter * patience, Others: &pooledConn.reads, Err: liveness.ErrSilent},
-		liveness.Limit{After: stalled, Others: &server.blocks, Err: errStalled},
+		liveness.Limit{After: stalled, Others: &server.progress, Err: errStalled},
 		liveness.Limit{After: stuckAfter * patience, Err: errStuck})
 	defer watchdog.Stop()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
 	err := f.Do(ctx, pooledConn.client, func(file content.File, b content.Block) error {
 		watchdog.Heard()
-		server.blocks.Add(1)
+		server.progressed()
 		return deliver(file, b)
 	})
 	if err != nil && ctx.Err() != nil {
