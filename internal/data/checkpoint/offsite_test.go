@@ -147,7 +147,7 @@ func TestStoresWatchOnlyThoseAtWhichJobsLook(t *testing.T) {
 	r := newRegion(t, 0)
 	var stores []*service
 	for i, region := range []string{"", "", "r0"} {
-		n := r.Join(&api.Node{Name: fmt.Sprint("store-", i), Role: api.Role_ROLE_STORE, Region: region}, "")
+		n := r.Join(&api.Node{Name: fmt.Sprint("store-", i), Role: api.Role_ROLE_STORE, Region: region, Site: fmt.Sprint("site-", i)}, "")
 		stores = append(stores, newService(n, api.Role_ROLE_STORE, t.TempDir()+"/saves", limit, &testCache{}))
 		r.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
 		r.check(stores[i].open())

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/liveness"
 )
@@ -125,7 +126,7 @@ func (p *Pilot) storeAnswers(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	calls, patience := p.stores.HTTP(), 2*liveness.Patience(p.uplink.lease())
-	stores := calls.Prefer(p.uplink.directory().Servers(api.Role_ROLE_STORE, ""), patience)
+	stores := calls.Prefer(placement.Order(p.uplink.directory(), p.uplink.region, p.uplink.name), patience)
 	type answer struct{ heard, unready bool }
 	answers := make(chan answer, len(stores))
 	for i, store := range stores {
@@ -133,7 +134,8 @@ func (p *Pilot) storeAnswers(ctx context.Context) bool {
 		go func() {
 			var err error
 			if pause(ctx, patience*time.Duration(i)/time.Duration(len(stores))) { // the first usually spares the others
-				_, err = calls.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: store.GetAddress(), Path: storeclient.ReadyPath}, patience)
+				// To give up a question would close its connection, and the next look's handshakes would fill a link that is slow already.
+				_, err = calls.Fetch(context.WithoutCancel(ctx), liveness.Request{Method: http.MethodGet, Address: store.GetAddress(), Path: storeclient.ReadyPath}, patience)
 			}
 			answers <- answer{calls.Heard(store.GetAddress()) != heard, liveness.Status(err) == http.StatusServiceUnavailable}
 		}()
