@@ -72,6 +72,18 @@ func (r *region) wantOnly(f *file, s *api.Selection) (size int64) {
 	return size
 }
 
+// It has no readers, since what those fetch before the order begins has not been staged.
+func TestANewLeaderWouldHearWhatColumnsWereStaged(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	p, f, c, some := r.startPlanner(), r.addTree(), r.caches["c0"], columns("b", "c")
+	p.orders <- byColumn(f, "", some)
+	waittest.Until(t, "the order to end", func() bool { return len(c.stager.history()) == 1 })
+	size := r.wantOnly(f, some)
+	if came := c.stager.history()[0]; came.GetParts() != 0 || content.Blocks(came.GetBytes()) != content.Blocks(size) {
+		t.Errorf("it would tell a new leader of %v, for %d bytes", came, size)
+	}
+}
+
 func TestColumnsAreStagedOnceAndOutlastARestart(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 64<<20)
 	p, f := r.startPlanner(), r.addTree()
@@ -89,9 +101,6 @@ func TestColumnsAreStagedOnceAndOutlastARestart(t *testing.T) {
 	waittest.Until(t, "more columns", p.hasColumns(f, first, second, third))
 	c := r.caches["c0"]
 	waittest.Until(t, "the orders to end", func() bool { return len(c.stager.history()) == 2 })
-	if came := c.stager.history()[0]; came.GetParts() != 0 || content.Blocks(came.GetBytes()) != content.Blocks(size) {
-		t.Errorf("it would tell a new leader of %v, for %d bytes", came, size)
-	}
 	waittest.Until(t, "the size of the first", func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
