@@ -191,7 +191,7 @@ func (r *race) awaitLate(ctx context.Context, due time.Duration) bool {
 		r.mu.Lock()
 		usual := time.Now().Before(r.usualUntil) && took.Seconds() < 2*r.usual*float64(r.Size)
 		r.mu.Unlock()
-		if slow := r.slow(r.store); took >= due && (!usual || slow) || slow && due == r.LateAfter {
+		if slow := r.slow(r.store); took >= due && (!usual && !r.justSent() || slow) || slow && due == r.LateAfter {
 			return true
 		}
 		select {
@@ -226,13 +226,22 @@ func (r *race) faster(ctx context.Context, other *api.Node) (bool, error) {
 	if took-tookBefore < sampled/2 || float64(read-readBefore)*lead >= float64(size) {
 		return false, nil // it now waits for its source, or keeps up: whatever made it late is over
 	}
-	left := took.Seconds() // once all is in buffers, nothing tells how much has arrived
-	if read < r.Size {
-		left *= float64(r.Size-read) / float64(max(read, size))
-	} else if r.progress.idle() < r.LateAfter*3/4 {
-		return false, nil // the last bytes have only just left, and a sample is not synced as they must be
+	return !r.justSent() && needs*lead < secondsLeft(r.Size, size, read, took, r.progress.idle()), nil
+}
+
+// justSent reports whether the last bytes have only just left. A sample then shows nothing, since it is not synced as they must be.
+func (r *race) justSent() bool {
+	read, _ := r.progress.state()
+	return read >= r.Size && r.progress.idle() < r.LateAfter*3/4
+}
+
+// secondsLeft guesses how much longer a transfer will take. What has been read may only be in sockets,
+// so one that has stood still is expected to do so for as long again.
+func secondsLeft(size, sample, read int64, took, idle time.Duration) float64 {
+	if read >= size { // nothing tells how much has arrived
+		return took.Seconds()
 	}
-	return needs*lead < left, nil
+	return max(idle.Seconds(), took.Seconds()*float64(size-read)/float64(max(read, sample)))
 }
 
 // rival sends to another store for as long as that gains on the first. A sample does not show what holds a store up once it has the bytes.
