@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"runtime"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -14,11 +15,33 @@ import (
 // diskSlack is what a cache may hold beyond its size: its identity and directory.
 const diskSlack = 1 << 20
 
+// heldContent bounds the files' contents that are kept for other jobs, since an archive may outgrow memory.
+const heldContent = 2 << 30
+
+// contents makes files' contents, and keeps the latest.
+type contents struct {
+	mu    sync.Mutex
+	files map[*scenario.File]func() []byte
+	bytes int64
+}
+
+func (c *contents) of(f *scenario.File) []byte {
+	c.mu.Lock()
+	if c.files[f] == nil {
+		if c.bytes += f.Size; c.files == nil || c.bytes > heldContent {
+			c.files, c.bytes = map[*scenario.File]func() []byte{}, f.Size
+		}
+		c.files[f] = sync.OnceValue(func() []byte { return f.Content(0, f.Size) })
+	}
+	content := c.files[f]
+	c.mu.Unlock()
+	return content()
+}
+
 // checkContent recomputes, from the seeds alone, every answer and every file read.
 func (n *Night) checkContent() {
-	contents, sums := map[string]func() []byte{}, map[string]func() string{}
+	contents, sums := new(contents), map[string]func() string{}
 	for name, f := range n.files {
-		contents[name] = sync.OnceValue(func() []byte { return f.Content(0, f.Size) })
 		sums[name] = sync.OnceValue(func() string {
 			sum := sha256.Sum256(n.archive.Stored(f))
 			return hex.EncodeToString(sum[:])
@@ -28,7 +51,13 @@ func (n *Night) checkContent() {
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	buffers := sync.Pool{New: func() any { return new([]byte) }}
-	for i, j := range n.jobs {
+	order := make([]int, len(n.jobs)) // with those that share inputs together
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return slices.Compare(n.jobs[a].Inputs, n.jobs[b].Inputs) })
+	for _, i := range order {
+		j := n.jobs[i]
 		if j.winner() == nil {
 			continue
 		}
@@ -41,7 +70,7 @@ func (n *Night) checkContent() {
 			defer buffers.Put(data)
 			*data = (*data)[:0]
 			for _, name := range j.Inputs {
-				*data = appendRanges(*data, contents[name](), n.archive.Reads(j.Job, n.files[name]))
+				*data = appendRanges(*data, contents.of(n.files[name]), n.archive.Reads(j.Job, n.files[name]))
 			}
 			answers[i] = hex.EncodeToString(scenario.Answer(j.Name, *data))
 			return nil
@@ -70,11 +99,11 @@ func appendRanges(data, content []byte, ranges []scenario.Range) []byte {
 	return data
 }
 
-func (n *Night) stepsAnswer(j *job, contents map[string]func() []byte) string {
+func (n *Night) stepsAnswer(j *job, contents *contents) string {
 	sum := sha256.New()
 	for _, step := range j.steps {
 		name := j.Inputs[step.Input]
-		data := appendRanges(nil, contents[name](), n.archive.Ranges(j.Job, n.files[name], step.Offset, step.Length))
+		data := appendRanges(nil, contents.of(n.files[name]), n.archive.Ranges(j.Job, n.files[name], step.Offset, step.Length))
 		sum.Write(scenario.StepDigest(j.Name, step.Input, step.Slice, data))
 	}
 	return hex.EncodeToString(sum.Sum(nil))
