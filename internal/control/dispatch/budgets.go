@@ -13,6 +13,9 @@ import (
 // Factories that share a budget each say what they hold, and may add only what they are granted. A grant counts as held
 // until their next offer. Nothing is logged, so a new leader grants nothing until it has heard them all, or waited for them.
 
+// stakeLeases is how long a stake outlasts its factory's offer. One that is slow to start pilots, or restarts, is silent just when they have yet to join.
+const stakeLeases = 10
+
 // A stake is a factory's part in a budget.
 type stake struct {
 	holding *api.Holding
@@ -52,7 +55,7 @@ func (p purse) left(cycle float64) schedule.Budget {
 		if len(s.factories) == 0 && p.now < max(p.graceUntil, offerCycles*cycle) {
 			return schedule.Budget{}
 		}
-		for _, f := range s.factories {
+		for _, f := range slices.AppendSeq(slices.Collect(maps.Values(s.factories)), maps.Values(s.silent)) {
 			spoken += float64(f.holding.GetCores()) + float64(f.granted*f.bid.Cores)
 			left.PerHour -= f.holding.GetPerHour() + float64(f.granted)*f.bid.PerHour
 			dearest = max(dearest, f.bid.PerHour/float64(max(f.bid.Cores, 1)))

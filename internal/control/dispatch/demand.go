@@ -63,6 +63,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		f := &factory{left: map[string]int64{}, until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		f.noteHosts(at, req.GetFactory())
 		at.factories[req.GetFactory()] = f
+		delete(at.silent, req.GetFactory())
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
 		m.Memory, m.Disk = cmp.Or(m.Memory, unknown), cmp.Or(m.Disk, unknown)

@@ -24,9 +24,10 @@ type site struct {
 	lent      float64 // core-seconds that have yet to be logged
 	tally     tally
 	factories map[string]*factory
-	pilots    map[string]*pilot // the newest incarnation of each name
-	versions  map[string]uint32 // of the pilots in its tally
-	busy      map[string]uint32 // those of them that have an attempt, by their region
+	silent    map[string]*factory // whose offers have lapsed, and whose stakes have not
+	pilots    map[string]*pilot   // the newest incarnation of each name
+	versions  map[string]uint32   // of the pilots in its tally
+	busy      map[string]uint32   // those of them that have an attempt, by their region
 	absent    absentees
 	draining  bool
 	tags      map[string]map[uint64]bool // that it has for the tasks that are limited to it
@@ -35,7 +36,7 @@ type site struct {
 func (ss *sites) get(name string) *site {
 	if ss.byName[name] == nil {
 		ss.byName[name] = &site{
-			name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{},
+			name: name, factories: map[string]*factory{}, silent: map[string]*factory{}, pilots: map[string]*pilot{},
 			versions: map[string]uint32{}, busy: map[string]uint32{}, tags: map[string]map[uint64]bool{},
 		}
 		ss.byName[name].follow(ss.dir)
@@ -68,9 +69,11 @@ func (ss *sites) sweep() {
 		}
 		for key, f := range s.factories {
 			if ss.now > f.until {
+				s.silent[key] = f
 				delete(s.factories, key)
 				ss.sched.SetSupply(s.loan(key), schedule.Machine{}, 0)
 			}
 		}
+		maps.DeleteFunc(s.silent, func(_ string, f *factory) bool { return ss.now > f.until+stakeLeases*ss.lease() })
 	}
 }
