@@ -16,7 +16,8 @@ import (
 func TestAFirstWaveOfLargeOutputsLeavesRoomForOtherUsers(t *testing.T) {
 	t.Parallel()
 	const capacity, large = 10_000_000, 40_000
-	g := newGrid(t, Config{Capacity: capacity}, "s0", "s1")
+	g := newGrid(t, patient(Config{Capacity: capacity}), "s0", "s1")
+	waittest.Until(t, "the first surveys", g.surveyed) // whose repairs are not rationed
 	g.client.GiveUpAfter = 0
 	put := func(ctx context.Context, user string, job, size int) error {
 		object := fmt.Sprintf("task/%s/%d/1/", user, job)
