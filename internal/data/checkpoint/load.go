@@ -203,8 +203,10 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 	}
 	defer root.Close()
 	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
-		req.Method, req.From = http.MethodGet, offset
-		return via.Call(ctx, req, patience)
+		return openResuming(offset, func(from int64, breaks int) (io.ReadCloser, error) {
+			req.Method, req.From = http.MethodGet, from
+			return via.Call(ctx, req, patience<<min(breaks, 2))
+		})
 	}}
 	defer stream.Close()
 	m, err := parcel.ReadManifest(stream, hash)
