@@ -12,7 +12,7 @@ type noSupply struct{ supplyScheduler }
 func (noSupply) SetSupply(string, schedule.Machine, int) {}
 
 func TestASilentFactoryKeepsItsPartOfABudgetForAWhile(t *testing.T) {
-	ss := &sites{generation: &generation{dir: new(api.Directory)}, sched: noSupply{}, byName: map[string]*site{}}
+	ss := &sites{generation: &generation{dir: new(api.Directory), settings: &api.Settings{LeaseS: 60}}, sched: noSupply{}, byName: map[string]*site{}}
 	shared := purse{ss, &api.Budget{Sites: []string{"s"}, PerHour: new(5.0)}}
 	ss.get("s").factories["f"] = &factory{until: 1, stake: stake{&api.Holding{Cores: 1, PerHour: 1}, schedule.Bid{Cores: 1, PerHour: 1}, 2}}
 	for _, c := range []struct{ now, left float64 }{{0, 2}, {2, 2}, {ss.lease(), 2}, {2 + stakeLeases*ss.lease(), 5}} {
