@@ -28,10 +28,13 @@ func newTracingMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *
 func processesOf(t testing.TB, a *Attempt) []int {
 	pids := []int{supervisorOf(t, a.box)}
 	for i := 0; i < len(pids); i++ {
-		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pids[i]))
-		for child := range strings.FieldsSeq(string(children)) {
-			pid, _ := strconv.Atoi(child)
-			pids = append(pids, pid)
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pids[i]))
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			for child := range strings.FieldsSeq(string(children)) {
+				pid, _ := strconv.Atoi(child)
+				pids = append(pids, pid)
+			}
 		}
 	}
 	return pids

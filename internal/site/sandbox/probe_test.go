@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // inOwnNamespaces reports whether the test has user and mount namespaces of its own, in which it
@@ -42,6 +45,25 @@ func starve(t *testing.T, dir string, allow func(n int)) {
 		}
 	}
 	t.Fatal("no host started:", err)
+}
+
+func TestASitesBanOnFiltersIsARefusalToTrace(t *testing.T) {
+	if refused, err := tracingTrial.try(); refused != nil || err != nil {
+		t.Skip(refused, err)
+	}
+	for name, action := range map[string]uint32{
+		"an error": seccomp.Fail(unix.EPERM), "the thread's end": unix.SECCOMP_RET_KILL_THREAD, "the process's end": unix.SECCOMP_RET_KILL_PROCESS,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runtime.LockOSThread() // so that the thread ends with the test
+			must(t, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+			banCalls(t, unix.BPF_JEQ, unix.SYS_SECCOMP, action, 0)
+			t.Chdir(t.TempDir()) // for a core dump
+			if refused, err := tracingTrial.try(); refused == nil || err != nil {
+				t.Errorf("the refusal is %v, and the error %v", refused, err)
+			}
+		})
+	}
 }
 
 func TestAFullDiskIsNoReasonToRunUnisolated(t *testing.T) {

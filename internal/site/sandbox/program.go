@@ -3,12 +3,16 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"slices"
 )
 
 // program returns the first process of the running program, if that has been started.
 func (c *Sandbox) program() (pid int, started bool) {
-	// It is the supervisor's oldest child; later ones are orphans that it has adopted.
-	all := children(c.supervisor.Pid, c.supervisor.Pid)
+	// Orphans go to the supervisor's first thread, and follow the program if that is its child too.
+	var all []int
+	for _, thread := range slices.Backward(numbered(fmt.Sprintf("/proc/%d/task", c.supervisor.Pid))) {
+		all = append(all, children(c.supervisor.Pid, thread)...)
+	}
 	if len(all) == 0 {
 		return 0, false
 	}

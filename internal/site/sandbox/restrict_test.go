@@ -8,18 +8,25 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // dropNewCalls makes every system call since Linux 5.0 fail as on an older kernel, for this process and all that it starts.
 func dropNewCalls(t *testing.T) {
+	banCalls(t, unix.BPF_JGE, unix.SYS_PIDFD_SEND_SIGNAL, seccomp.Fail(unix.ENOSYS), unix.SECCOMP_FILTER_FLAG_TSYNC)
+}
+
+// banCalls takes an action on the system calls whose numbers pass a comparison.
+func banCalls(t *testing.T, comparison uint16, number, action uint32, flags uintptr) {
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS},
-		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: unix.SYS_PIDFD_SEND_SIGNAL, Jf: 1},
-		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+		{Code: unix.BPF_JMP | comparison | unix.BPF_K, K: number, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: action},
 		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
 	}
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_TSYNC, uintptr(unsafe.Pointer(&program))); errno != 0 {
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program))); errno != 0 {
 		t.Fatal(errno)
 	}
 }

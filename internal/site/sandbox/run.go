@@ -146,10 +146,16 @@ func (c *Sandbox) groupLimit(cmd Command) int64 {
 
 // pipe returns a pipe that the program may open again as /dev/stdout.
 func (c *Sandbox) pipe() (r, w *os.File, err error) {
-	if r, w, err = os.Pipe(); err != nil || !c.chown {
-		return r, w, err
+	var ends [2]int // os.Pipe would have Go watch the program's end too
+	if err := syscall.Pipe2(ends[:], syscall.O_CLOEXEC); err != nil {
+		return nil, nil, os.NewSyscallError("pipe2", err)
 	}
-	if err := w.Chown(nobody, nobody); err != nil {
+	err = syscall.SetNonblock(ends[0], true)
+	r, w = os.NewFile(uintptr(ends[0]), "output"), os.NewFile(uintptr(ends[1]), "output")
+	if err == nil && c.chown {
+		err = w.Chown(nobody, nobody)
+	}
+	if err != nil {
 		closeAll([]*os.File{r, w})
 		return nil, nil, err
 	}

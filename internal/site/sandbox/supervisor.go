@@ -50,7 +50,7 @@ func startCopy(args []string, attr *syscall.SysProcAttr, handed []*os.File) (*os
 	}
 	defer null.Close()
 	process, err := os.StartProcess("/proc/self/exe", args, &os.ProcAttr{
-		Env: []string{"GOMAXPROCS=2"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
+		Env: []string{"GOMAXPROCS=3"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
 	})
 	if err != nil && attr.Cloneflags != 0 {
 		return nil, cloneFailure(err)
@@ -133,6 +133,7 @@ func (k *supervisor) prepare(l *link) error {
 		if err := k.enterRoot(); err != nil {
 			return err
 		}
+		calmMonitor()
 		if k.Who.Stuck {
 			if err := remount("/proc", procOptions, unix.MS_RDONLY); err != nil {
 				return err
@@ -149,6 +150,13 @@ func (k *supervisor) prepare(l *link) error {
 	// only if the pilot was started at a lower priority yet.
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 	return dropPrivileges(k.Root != "")
+}
+
+// calmMonitor has Go's monitor wake every few milliseconds, and not 14,000 times a second, while the supervisor is in a system call,
+// as it nearly always is. The monitor would give that thread's processor to another, and there is one to spare beside the tracer's and the fence's.
+func calmMonitor() {
+	const slack = "4000000"                                     // ns
+	_ = os.WriteFile("/proc/2/timerslack_ns", []byte(slack), 0) // it is the first thread that Go starts; a failure costs only time
 }
 
 // outlivePilot has the pilot's death wake the supervisor and close its link. Killed instead, it would stop holding

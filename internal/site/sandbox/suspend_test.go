@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -128,7 +129,7 @@ func TestAKilledPilotsProgramsEndBeforeTheirSupervisorDoes(t *testing.T) {
 	}
 }
 
-// The thread that starts programs has their low priority. Here it gets no CPU at all.
+// The threads that start and trace programs have their low priority. The first is asleep, and here the second gets no CPU at all.
 func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 	bothModes(t, func(t *testing.T, c *Sandbox) {
 		mark := "801." + time.Now().Format("150405.000000")[7:]
@@ -140,11 +141,13 @@ func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 		until(time.Now(), "T")
 		until(time.Time{}, "S")
 		first := c.supervisor.Pid
+		threads := numbered(fmt.Sprintf("/proc/%d/task", first))
+		parent := threads[slices.IndexFunc(threads, func(thread int) bool { return len(children(first, thread)) > 0 })]
 		defer withhold(t, first)()
 		until(time.Now(), "T")
 		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
 		for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", first)) {
-			if priority, err := unix.Getpriority(unix.PRIO_PROCESS, thread); err == nil && thread != first && priority != own {
+			if priority, err := unix.Getpriority(unix.PRIO_PROCESS, thread); err == nil && thread != first && thread != parent && priority != own {
 				t.Errorf("thread %d has the priority %d, and the pilot %d", thread, priority, own)
 			}
 		}

@@ -3,6 +3,7 @@ package trace
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -34,21 +35,10 @@ func (s scope) covers(o scope) bool {
 }
 
 //nolint:gochecknoglobals // they are built once
-var (
-	calls = sync.OnceValue(func() (all []call) {
-		for _, some := range [][]call{fileCalls(), signalCalls(), objectCalls(), debuggerCalls()} {
-			all = append(all, some...)
-		}
-		return all
-	})
-	filters sync.Map // by scope
-)
+var calls = sync.OnceValue(func() []call { return slices.Concat(fileCalls(), signalCalls(), objectCalls(), debuggerCalls()) })
 
 // filter stops at the scope's calls, and tells the tracer the index of each.
 func (s scope) filter() *unix.SockFprog {
-	if built, ok := filters.Load(s); ok {
-		return built.(*unix.SockFprog)
-	}
 	var rules []seccomp.Rule
 	for i, c := range calls() {
 		for _, name := range c.names {
@@ -57,9 +47,7 @@ func (s scope) filter() *unix.SockFprog {
 			}
 		}
 	}
-	built := seccomp.Build(rules)
-	filters.Store(s, built)
-	return built
+	return seccomp.Build(rules)
 }
 
 // callInfo is the kernel's struct ptrace_syscall_info, which is the same on every architecture.

@@ -2,46 +2,39 @@
 #include "textflag.h"
 
 #define SYS_clone 56
-#define SYS_exit_group 231
 
-// func clone(first, last *step, failed *mishap) (pid int)
-TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-32
-	MOVQ first+0(FP), R12
-	MOVQ last+8(FP), R13
-	MOVQ failed+16(FP), BX
-	MOVQ $const_cloneFlags, DI
+// func clone(flags uintptr, first *step) (id int)
+TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-24
+	MOVQ flags+0(FP), DI
+	MOVQ first+8(FP), R12
 	XORL SI, SI
 	MOVQ $SYS_clone, AX
 	SYSCALL
 	TESTQ AX, AX
-	JEQ child
-	MOVQ AX, pid+24(FP)
+	JEQ take
+	MOVQ AX, id+16(FP)
 	RET
 
-child:
+take:
 	MOVQ step_call(R12), AX
 	MOVQ (step_args+0)(R12), DI
 	MOVQ (step_args+8)(R12), SI
 	MOVQ (step_args+16)(R12), DX
 	MOVQ (step_args+24)(R12), R10
+	XORL R8, R8
+	XORL R9, R9
 	SYSCALL
 	TESTQ AX, AX
-	JGE next
-	CMPB step_optional(R12), $0
-	JNE next
-	NEGQ AX
-	MOVQ AX, mishap_errno(BX)
-	MOVB step_tracing(R12), AX
-	MOVB AX, mishap_tracing(BX)
-	JMP exit
+	JNE other
+	MOVQ step_ifZero(R12), R12
+	JMP take
 
-next:
-	ADDQ $step__size, R12
-	CMPQ R12, R13
-	JLS child
+other:
+	MOVQ AX, step_result(R12)
+	JMI failed
+	MOVQ step_ifMore(R12), R12
+	JMP take
 
-exit:
-	MOVQ $127, DI
-	MOVQ $SYS_exit_group, AX
-	SYSCALL
-	JMP exit
+failed:
+	MOVQ step_ifFailed(R12), R12
+	JMP take

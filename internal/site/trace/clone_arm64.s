@@ -2,44 +2,37 @@
 #include "textflag.h"
 
 #define SYS_clone 220
-#define SYS_exit_group 94
 
-// func clone(first, last *step, failed *mishap) (pid int)
-TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-32
-	MOVD first+0(FP), R9
-	MOVD last+8(FP), R10
-	MOVD failed+16(FP), R11
-	MOVD $const_cloneFlags, R0
+// func clone(flags uintptr, first *step) (id int)
+TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-24
+	MOVD flags+0(FP), R0
+	MOVD first+8(FP), R9
 	MOVD ZR, R1
 	MOVD $SYS_clone, R8
 	SVC
-	CBZ R0, child
-	MOVD R0, pid+24(FP)
+	CBZ R0, take
+	MOVD R0, id+16(FP)
 	RET
 
-child:
+take:
 	MOVD step_call(R9), R8
 	MOVD (step_args+0)(R9), R0
 	MOVD (step_args+8)(R9), R1
 	MOVD (step_args+16)(R9), R2
 	MOVD (step_args+24)(R9), R3
+	MOVD ZR, R4
+	MOVD ZR, R5
 	SVC
-	TBZ $63, R0, next
-	MOVBU step_optional(R9), R1
-	CBNZ R1, next
-	NEG R0, R0
-	MOVD R0, mishap_errno(R11)
-	MOVBU step_tracing(R9), R1
-	MOVB R1, mishap_tracing(R11)
-	B exit
+	CBNZ R0, other
+	MOVD step_ifZero(R9), R9
+	B take
 
-next:
-	ADD $step__size, R9
-	CMP R10, R9
-	BLS child
+other:
+	MOVD R0, step_result(R9)
+	TBNZ $63, R0, failed
+	MOVD step_ifMore(R9), R9
+	B take
 
-exit:
-	MOVD $127, R0
-	MOVD $SYS_exit_group, R8
-	SVC
-	B exit
+failed:
+	MOVD step_ifFailed(R9), R9
+	B take

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -28,7 +29,7 @@ func bit(signal syscall.Signal) set { return 1 << (uint(signal-1) % lastSignal) 
 type signals struct {
 	owed      atomic.Uint64 // the set that the caller has sent the first process, and that has yet to arrive
 	self      int
-	namespace string         // of process ids
+	namespace func() string  // of process ids
 	members   map[int]uint64 // a bit for the id of each process that the run has had
 	sending   map[int]set    // by thread, what it is now sending to a group, which may still grow
 	signalfd  bool           // a process has made one
@@ -42,7 +43,10 @@ type process struct {
 }
 
 func newSignals() signals {
-	namespace, _ := os.Readlink("/proc/self/ns/pid")
+	namespace := sync.OnceValue(func() string {
+		own, _ := os.Readlink("/proc/self/ns/pid")
+		return own
+	})
 	return signals{self: os.Getpid(), namespace: namespace, members: map[int]uint64{}, sending: map[int]set{}}
 }
 
@@ -50,7 +54,7 @@ func (t *tracer) newProcess(id int) *process {
 	p := &process{id: id}
 	if id != t.first {
 		namespace, err := os.Readlink("/proc/" + strconv.Itoa(id) + "/ns/pid")
-		p.nested = err == nil && namespace != t.namespace
+		p.nested = err == nil && namespace != t.namespace()
 	}
 	t.members[id/64] |= 1 << (id % 64)
 	for _, signal := range t.sending {

@@ -1,12 +1,11 @@
 package trace
 
 import (
+	"cmp"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"example.org/tess/internal/site/seccomp"
 )
 
 // Go's own ForkExec cannot hold a child back until it is traced, nor give it a filter, and a plain fork of this process would take
@@ -14,24 +13,52 @@ import (
 
 // A step is one call of the child's.
 type step struct {
-	call     uintptr
-	args     [4]uintptr
-	optional bool
-	tracing  bool // its failure is not the program's
+	call uintptr
+	args [4]uintptr // any others are zero
+	// What it returns decides which step is next. That is noted unless it is zero.
+	ifZero, ifMore, ifFailed *step
+	result                   int
 }
+
+// then gives the step a successor for each result that has none.
+func (s *step) then(next *step) {
+	s.ifZero, s.ifMore, s.ifFailed = cmp.Or(s.ifZero, next), cmp.Or(s.ifMore, next), cmp.Or(s.ifFailed, next)
+}
+
+func (s *step) errno() syscall.Errno { return syscall.Errno(max(-s.result, 0)) }
 
 // A script is all that the child does.
 type script struct {
-	steps  []step
+	steps  []*step
 	held   []any // what the steps point to
-	failed mishap
+	giveUp *step
+}
+
+// try adds a step whose failure does not matter.
+func (s *script) try(call uintptr, args ...uintptr) *step {
+	next := &step{call: call}
+	copy(next.args[:], args)
+	if len(s.steps) > 0 {
+		s.steps[len(s.steps)-1].then(next)
+	}
+	s.steps = append(s.steps, next)
+	return next
 }
 
 func (s *script) add(call uintptr, args ...uintptr) *step {
-	next := step{call: call}
-	copy(next.args[:], args)
-	s.steps = append(s.steps, next)
-	return &s.steps[len(s.steps)-1]
+	next := s.try(call, args...)
+	next.ifFailed = s.giveUp
+	return next
+}
+
+// failure tells why a child that has ended gave up, if it did.
+func (s *script) failure() error {
+	for _, step := range s.steps {
+		if step.ifFailed == s.giveUp && step.errno() != 0 {
+			return step.errno()
+		}
+	}
+	return nil
 }
 
 // address keeps *p on the heap, where it does not move, for as long as the script lasts.
@@ -40,24 +67,17 @@ func address[T any](s *script, p *T) uintptr {
 	return uintptr(unsafe.Pointer(p))
 }
 
-// mishap is how the child tells of a step that has failed.
-type mishap struct {
-	errno   syscall.Errno
-	tracing bool
-}
-
 const (
 	signalSetSize = 8
 	lastSignal    = 64
+
+	asChild  = unix.CLONE_VM | uintptr(unix.SIGCHLD)
+	asThread = unix.CLONE_VM | unix.CLONE_FS | unix.CLONE_FILES | unix.CLONE_SIGHAND | unix.CLONE_SYSVSEM | unix.CLONE_THREAD
 )
 
-// script starts p once the socket theirs is at its end, under the filter if there is one.
-func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, error) {
+// script starts p once the socket theirs is at its end. Until exec it makes no call that a filter stops at.
+func (p *Program) script(ours, theirs, dir int) (*script, error) {
 	path, err := syscall.BytePtrFromString(p.Path)
-	if err != nil {
-		return nil, err
-	}
-	dir, err := syscall.BytePtrFromString(p.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -69,9 +89,9 @@ func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, err
 	if err != nil {
 		return nil, err
 	}
-	s := &script{steps: make([]step, 0, 2*lastSignal)}
-	zeros := address(s, new([4]uint64)) // a default action, or no signals
-	s.add(unix.SYS_CLOSE, uintptr(ours))
+	s := &script{steps: make([]*step, 0, 2*lastSignal), giveUp: &step{call: unix.SYS_EXIT_GROUP, args: [4]uintptr{127}}}
+	zeros := address(s, new([4]uint64))                                  // a default action, or no signals
+	s.add(unix.SYS_DUP3, uintptr(theirs), uintptr(ours), unix.O_CLOEXEC) // which closes ours
 	stdout, stderr := p.Stdout, p.Stderr
 	if p.Terminal {
 		stdout, stderr = p.Stdin, p.Stdin
@@ -90,31 +110,28 @@ func (p *Program) script(ours, theirs int, filter *unix.SockFprog) (*script, err
 		s.add(unix.SYS_SETGID, uintptr(p.Account))
 		s.add(unix.SYS_SETUID, uintptr(p.Account))
 	}
-	s.add(unix.SYS_CHDIR, address(s, dir))
+	s.add(unix.SYS_FCHDIR, uintptr(dir))
 	for resource, limit := range p.Limits {
-		s.add(unix.SYS_PRLIMIT64, 0, uintptr(resource), address(s, &limit)).optional = true
+		s.try(unix.SYS_PRLIMIT64, 0, uintptr(resource), address(s, &limit))
 	}
 	for signal := uintptr(1); signal <= lastSignal; signal++ {
-		s.add(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize).optional = true
+		s.try(unix.SYS_RT_SIGACTION, signal, zeros, 0, signalSetSize)
 	}
-	s.add(unix.SYS_READ, uintptr(theirs), address(s, new(byte)), 1)
-	if filter != nil {
-		s.add(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, seccomp.Flags, address(s, filter)).tracing = true
-	}
+	s.add(unix.SYS_RECVFROM, uintptr(theirs), address(s, new(byte)), 1)
 	s.add(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, zeros, 0, signalSetSize)
 	s.add(unix.SYS_EXECVE, address(s, path), address(s, &args[0]), address(s, &env[0]))
 	return s, nil
 }
 
-// spawn starts a child that follows the script, which must be kept until that has called exec or ended. The caller must be locked to its thread.
-func (s *script) spawn() (int, error) {
+// spawn starts a child or a thread that follows a script, which must be kept until that has called exec or ended. The caller must be locked to its thread.
+func spawn(flags uintptr, first *step) (int, error) {
 	var all, before unix.Sigset_t
 	all.Val[0] = ^uint64(0)
 	// No handler of Go's must run in the child.
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err != nil {
 		return 0, err
 	}
-	pid := clone(&s.steps[0], &s.steps[len(s.steps)-1], &s.failed)
+	pid := clone(flags, first)
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // it has just worked
 	if pid < 0 {
 		return 0, syscall.Errno(-pid)
@@ -122,7 +139,5 @@ func (s *script) spawn() (int, error) {
 	return pid, nil
 }
 
-const cloneFlags = unix.CLONE_VM | int(unix.SIGCHLD) //nolint:unused // the assembly has it
-
-// clone returns only in the parent. The child uses no stack. It stops at the first step that fails and is not optional.
-func clone(first, last *step, failed *mishap) (pid int)
+// clone returns only in the parent. The child uses no stack.
+func clone(flags uintptr, first *step) (id int)

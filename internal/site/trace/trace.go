@@ -101,13 +101,19 @@ type Ending struct {
 
 // Start starts p, traced unless opts is nil, and returns when it runs or has failed to. The caller
 // must be locked to its thread, which must have no_new_privs, and call Wait from it.
+// It must be the same thread each time. A traced program may lack limits that the thread has taken on since the first.
 func Start(p Program, opts *Options) (*Run, error) {
 	r := &Run{Ended: make(chan struct{}), Continued: make(chan struct{}, 1), Reaped: make(chan struct{}, 1), before: childrensCPU()}
-	var filter *unix.SockFprog
+	launch := func(s *script) (int, error) { return spawn(asChild, s.steps[0]) }
 	if opts != nil {
 		r.tracer = newTracer(*opts, p.Dir)
-		filter = r.tracer.scope.filter()
+		launch = r.tracer.scope.launch
 	}
+	dir, err := unix.Open(p.Dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(dir)
 	// The child waits for the end of what it can read, and its exec closes its own side.
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -115,8 +121,8 @@ func Start(p Program, opts *Options) (*Run, error) {
 	}
 	ours, theirs := pair[0], pair[1]
 	defer unix.Close(ours)
-	if r.script, err = p.script(ours, theirs, filter); err == nil {
-		r.Pid, err = r.script.spawn()
+	if r.script, err = p.script(ours, theirs, dir); err == nil {
+		r.Pid, err = launch(r.script)
 	}
 	if _ = unix.Close(theirs); err != nil {
 		return nil, err
@@ -133,9 +139,7 @@ func Start(p Program, opts *Options) (*Run, error) {
 		r.serveUntil(func() bool { return r.tracer.started || r.over })
 		return r, nil
 	}
-	for err = unix.EINTR; errors.Is(err, unix.EINTR); {
-		_, err = unix.Read(ours, make([]byte, 1))
-	}
+	await(ours)
 	return r, nil
 }
 
@@ -221,12 +225,8 @@ func (r *Run) gone(c change) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.ending.Status, r.over = c.status, true
-	if errno := r.script.failed.errno; errno != 0 && r.script.failed.tracing {
-		r.ending.Err = fmt.Errorf("%w: seccomp: %w", ErrRefused, errno)
-	} else if r.tracer != nil && r.tracer.refusal != nil {
+	if r.ending.Err = r.script.failure(); r.tracer != nil && r.tracer.refusal != nil {
 		r.ending.Err = fmt.Errorf("%w: %w", ErrRefused, r.tracer.refusal)
-	} else if errno != 0 {
-		r.ending.Err = errno
 	}
 	close(r.Ended)
 }
