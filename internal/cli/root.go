@@ -57,6 +57,9 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 // Main runs a command line, without the program's name, and returns its exit code.
 // SIGINT and SIGTERM end the command's context.
 func Main(args []string, stdout, stderr io.Writer) int {
+	if len(args) > 0 && args[0] != "pilot" { // whose memory is borrowed
+		garbage.Allow(garbage.Usual)
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	root := newRootCommand()
@@ -89,9 +92,6 @@ func noteRun(c *cobra.Command, ran *bool) {
 		c.Args = cobra.MatchAll(c.Args, refuseURLs)
 		c.RunE = func(cmd *cobra.Command, args []string) error {
 			*ran = true
-			if cmd.Name() != "pilot" { // whose memory is borrowed
-				garbage.Allow(garbage.Usual)
-			}
 			return run(cmd, args)
 		}
 	} else if c.HasParent() && !c.Runnable() {
