@@ -43,8 +43,11 @@ func (c *Client) ExtractDurably(ctx context.Context, capability string, stored *
 type unpacker func(*parcel.Manifest, *os.Root, []parcel.File, func(int64) io.Reader) error
 
 func (c *Client) extract(ctx context.Context, capability string, stored *api.Stored, dir string, names []string, unpack unpacker) (*parcel.Manifest, error) {
-	if err := os.MkdirAll(dir, 0o777); err != nil {
-		return nil, err
+	made := os.Mkdir(dir, 0o777) == nil
+	if !made {
+		if err := os.MkdirAll(dir, 0o777); err != nil {
+			return nil, err
+		}
 	}
 	root, err := os.OpenRoot(dir)
 	if err != nil {
@@ -52,7 +55,7 @@ func (c *Client) extract(ctx context.Context, capability string, stored *api.Sto
 	}
 	defer root.Close()
 	first := int64(0)
-	if len(names) == 0 && isEmpty(root) {
+	if len(names) == 0 && (made || isEmpty(root)) {
 		first = stored.GetSize()
 	}
 	m, err := c.fetch(ctx, capability, stored, first, func(m *parcel.Manifest, s *stream) error {
