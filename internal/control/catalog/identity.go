@@ -42,9 +42,13 @@ func (v sighting) agreed() bool { return len(v.hash) > 0 && string(v.hash) != ap
 func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64 {
 	c := counters(tx)
 	ids := make([]uint64, len(files))
+	allNew, err := AllNew(tx.Batch, files)
+	tx.Check(err)
 	for i, f := range files {
 		place := &Place{}
-		tx.Get(placeKey(f), place)
+		if !allNew {
+			tx.Get(placeKey(f), place)
+		}
 		v := place.sight(f, c.GetVersionFloor(), claimant)
 		f.Stamps, f.Pinned, f.OtherNames, f.Hash = nil, false, nil, nil
 		if len(v.lagging) > 0 {
@@ -85,6 +89,27 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 	}
 	tx.Put(countersKey(), c)
 	return ids
+}
+
+// AllNew reports whether one look shows that the files' paths all differ, and that none has been listed before. It does for a new folder.
+func AllNew(r pebble.Reader, files []*api.File) (none bool, _ error) {
+	var last record.Key
+	for _, f := range files {
+		key := placeKey(f)
+		if bytes.Compare(last, key) >= 0 {
+			return false, nil
+		}
+		last = key
+	}
+	if last == nil {
+		return true, nil
+	}
+	none = true
+	err := record.Scan(r, placeKey(files[0]), last.End(), func(record.Key, []byte) (bool, error) {
+		none = false
+		return false, nil
+	})
+	return none, err
 }
 
 // find returns the entry that a sighting shares, if any. It also reports whether more evidence could change that.

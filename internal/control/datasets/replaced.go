@@ -76,6 +76,11 @@ func (svc *Service) toHash(ctx context.Context, files []*api.File, claimant stri
 	origins := svc.Front.Directory().Servers(api.Role_ROLE_ORIGIN, "")
 	var fresh []*api.File
 	var size int64
+	if !slices.ContainsFunc(files, func(f *api.File) bool { return len(api.StampedBy(f.GetStamps())) > 1 }) {
+		if allNew, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (bool, error) { return catalog.AllNew(r, files) }); allNew || err != nil {
+			return nil, err
+		}
+	}
 	doubtful, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
 		if len(f.GetStamps()) == 0 {
 			return false, nil

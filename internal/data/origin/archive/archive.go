@@ -97,11 +97,16 @@ func settle(changed time.Time, tick time.Duration) time.Duration {
 }
 
 func stamp(marks ...string) uint64 {
-	if strings.Join(marks, "") == "" {
+	all := strings.Join(marks, "")
+	if all == "" {
 		return 0
 	}
 	h := fnv.New64a()
-	fmt.Fprintf(h, "%q", marks)
+	if strings.ContainsFunc(all, func(r rune) bool { return r < ' ' || r > '~' || r == '"' || r == '\\' }) {
+		fmt.Fprintf(h, "%q", marks)
+	} else { // the same, and much faster
+		h.Write([]byte(`["` + strings.Join(marks, `" "`) + `"]`))
+	}
 	return max(h.Sum64(), 1)
 }
 
