@@ -79,7 +79,7 @@ func TestAllProcessesStopWhenTheirTimeIsUp(t *testing.T) {
 func withhold(t *testing.T, thread int) (release func()) {
 	waittest.Until(t, "the thread sleeps", func() bool {
 		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", thread))
-		return bytes.Contains(call, []byte("do_wait"))
+		return bytes.Contains(call, []byte("do_wait")) || bytes.Contains(call, []byte("unix_stream"))
 	})
 	runtime.LockOSThread() // a tracer is a thread
 	if err := unix.PtraceSeize(thread); err != nil {
@@ -129,7 +129,7 @@ func TestAKilledPilotsProgramsEndBeforeTheirSupervisorDoes(t *testing.T) {
 	}
 }
 
-// The threads that start and trace programs have their low priority. The first is asleep, and here the second gets no CPU at all.
+// The threads that start and trace programs have their low priority. Here they get no CPU at all.
 func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 	bothModes(t, func(t *testing.T, c *Sandbox) {
 		mark := "801." + time.Now().Format("150405.000000")[7:]
@@ -143,7 +143,9 @@ func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 		first := c.supervisor.Pid
 		threads := numbered(fmt.Sprintf("/proc/%d/task", first))
 		parent := threads[slices.IndexFunc(threads, func(thread int) bool { return len(children(first, thread)) > 0 })]
-		defer withhold(t, first)()
+		for _, thread := range slices.Compact([]int{first, parent}) {
+			defer withhold(t, thread)()
+		}
 		until(time.Now(), "T")
 		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
 		for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", first)) {
