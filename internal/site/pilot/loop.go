@@ -22,8 +22,8 @@ var (
 
 // A request lists every attempt, so the more there are, the more of their news should share one.
 const (
-	newsGapPerAttempt = 100 * time.Microsecond
-	longestNewsGap    = 3 * time.Millisecond
+	newsGapPerAttempt = 200 * time.Microsecond
+	longestNewsGap    = 6 * time.Millisecond
 )
 
 // loop is the pilot's state. Only run's goroutine touches it, except the channels.
