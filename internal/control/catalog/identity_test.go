@@ -96,3 +96,20 @@ func TestAMirrorLagsOnlyWhileTheBytesMayDiffer(t *testing.T) {
 		}
 	}
 }
+
+func TestFilesAreAllNewOnlyIfNoneIsKnownOrRepeated(t *testing.T) {
+	f := newFixture(t)
+	f.append(&Append{Owner: "ada", Key: "k", Name: "d", Files: files(5, 6)}, nil)
+	for _, c := range []struct {
+		files []*api.File
+		want  bool
+	}{
+		{files(0, 5), true}, {files(6, 9), true},
+		{files(0, 6), false}, {files(5, 9), false}, {files(0, 9), false},
+		{append(files(7, 9), files(5, 6)...), false}, {append(files(0, 2), files(1, 2)...), false},
+	} {
+		if got, err := AllNew(f.db, c.files); got != c.want || err != nil {
+			t.Errorf("%v: got %t, %v", c.files, got, err)
+		}
+	}
+}

@@ -128,10 +128,9 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 	page := func(files []*api.File) *catalog.Append {
 		return &catalog.Append{Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(), Files: files, Untrusted: l.untrusted}
 	}
+	var commands []*catalog.Command
 	for aliases := range slices.Chunk(l.aliases, catalog.PageSize) {
-		if _, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Aliases{Aliases: page(aliases)}}); err != nil {
-			return nil, err
-		}
+		commands = append(commands, &catalog.Command{Kind: &catalog.Command_Aliases{Aliases: page(aliases)}})
 	}
 	for from := 0; ; from += catalog.PageSize {
 		to := min(from+catalog.PageSize, len(l.Files))
@@ -148,8 +147,8 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		if l.proven {
 			command.Kind = &catalog.Command_ProvenAppend{ProvenAppend: a}
 		}
-		result, err := svc.Front.ProposeCatalog(ctx, command)
-		if last || err != nil {
+		if commands = append(commands, command); last {
+			result, err := svc.Front.ProposeCatalog(ctx, commands...)
 			return cmp.Or(result.Dataset, &api.Dataset{}), err
 		}
 	}

@@ -3,11 +3,13 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -146,12 +148,20 @@ func (svc *Server) Propose(ctx context.Context, c *queue.Command) (queue.Result,
 	return result, errors.Join(err, result.Err)
 }
 
-func (svc *Server) ProposeCatalog(ctx context.Context, c *catalog.Command) (catalog.Result, error) {
-	cmd, err := catalog.Encode(c)
-	if err != nil {
-		return catalog.Result{}, err
+// ProposeCatalog logs each command once the one before has been accepted, and encodes the next meanwhile. The result is that of the last.
+func (svc *Server) ProposeCatalog(ctx context.Context, commands ...*catalog.Command) (result catalog.Result, _ error) {
+	var logging errgroup.Group
+	for _, c := range commands {
+		cmd, err := catalog.Encode(c)
+		if err = cmp.Or(logging.Wait(), err); err != nil {
+			return result, err
+		}
+		logging.Go(func() error {
+			applied, err := svc.settle(ctx, catalog.Tag, cmd)
+			result, _ = applied.(catalog.Result)
+			return errors.Join(err, result.Err)
+		})
 	}
-	applied, err := svc.settle(ctx, catalog.Tag, cmd)
-	result, _ := applied.(catalog.Result)
-	return result, errors.Join(err, result.Err)
+	err := logging.Wait()
+	return result, err
 }
