@@ -60,6 +60,11 @@ With every link slow, or every server starved, no cache stepped aside. Single ca
 A test of a slow cache still failed on a busy machine. A cache that had fetched nothing took its link for 16 KiB/s, so one sample that showed nothing used up its allowance for 17 minutes.
 It now takes an unknown link for 10 MiB/s. With all of these mechanisms and the regions' stocks, one replay of `night` 14004 at 500 slots took 1.56 times its bound, beside 1.62 without them, and moved 600 MB against 594.
 
+## A sound cache stepped aside
+
+[On separate machines](heavy-machines.md), an idle, sound cache stood aside for about four minutes on one peer's word. By reading, the peer's note could carry a verdict from reads before the sample that would have taken it back,
+and each such false verdict had doubled the rest. A peer is now accused only once a sample has lagged too. Why its reads looked slow is not known.
+
 ## The exact rules in release 0.7
 
 A warning needs one server, or over a fiftieth of the pilots that could use it. A cache that has stepped aside, or set a disk aside, fails the check.

@@ -83,7 +83,9 @@ func (c *Cache) writeNote(h http.Header) {
 		Slow: c.standing.slow.Load(), Misses: c.ways.missed(1), Unanswered: c.members.unanswered(),
 	}
 	for _, name := range c.origins.paces.Outliers() {
-		n.FindsSlow[name] = c.origins.paces.Bar(name).Rate()
+		if _, proven := c.standing.proven.Load(name); proven {
+			n.FindsSlow[name] = c.origins.paces.Bar(name).Rate()
+		}
 	}
 	n.Disk, n.DoubtsDisk = c.Blocks.Pace()
 	if text, err := json.Marshal(n); err == nil {

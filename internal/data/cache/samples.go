@@ -65,6 +65,9 @@ func (c *Cache) sampleSuppliers(ctx context.Context) error {
 			for _, server := range servers {
 				name := server.GetName()
 				verdict := paces.Verdict(name)
+				if verdict != outlier.Slow {
+					c.standing.proven.Delete(name)
+				}
 				if verdict == outlier.Sound || time.Now().Before(next[name]) {
 					continue
 				} else if verdict == outlier.Slow {
@@ -89,6 +92,7 @@ func (c *Cache) resample(ctx context.Context, paces *liveness.Judge, server *api
 	sample := c.sample(ctx, server, sampleSize(bar))
 	switch paces.Note(name, c.rank(server), sample); {
 	case lags(sample, bar):
+		c.standing.proven.Store(name, true)
 	case !near:
 		c.standing.allowance.spend(sampleSize(bar))
 	case slices.Contains(names(c.members.matching(present)), name):
@@ -116,6 +120,7 @@ func (c *Cache) settleDoubt(ctx context.Context, paces *liveness.Judge, server *
 	})
 	if c.standing.allowance.spend(vain); vain == 0 {
 		paces.Condemn(server.GetName(), c.rank(server), own, rival)
+		c.standing.proven.Store(server.GetName(), true)
 	}
 }
 

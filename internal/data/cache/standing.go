@@ -28,6 +28,8 @@ type standing struct {
 	wayIn       atomic.Pointer[outlier.Pace] // its last such sample, while one is wanted
 	wayLags     atomic.Bool
 	allowance   allowance
+	// proven has the names of the slow servers that have also lagged on a sample. Reads alone may have waited for something else.
+	proven sync.Map
 }
 
 // watchStanding steps aside while this cache is slow, and a fit one can stand in.
