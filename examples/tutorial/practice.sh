@@ -2,7 +2,7 @@
 # Starts the grid on which the manual's examples run. Run it in a copy of this folder; `tess down --dir grid` stops it.
 set -eu
 [ -d archive ] || python3 make_events.py archive
-tess up --dir grid --archive archive --regions 1 --destination "eos=$PWD/eos" --detach \
+tess up --dir grid --archive archive --regions 1 --pilots 1 --destination "eos=$PWD/eos" --detach \
     --mount "$(python3 -c 'import sys; print(sys.prefix)')" --mount "$(python3 -c 'import sys; print(sys.base_prefix)')"
 export TESS_CONFIG="$PWD/grid/client.yaml"
 tess dataset add signal signal/ --meta xsec=2.5

@@ -1,0 +1,57 @@
+# Guides that a newcomer can follow
+
+## The problem
+
+Each fixed bug had added a sentence to the manual, and each word budget had squeezed those sentences. A review by a model found that a physicist
+could not follow the Python page. The three guides had 35,700 words, and tests ran only two of their 32 pages. Most examples named scripts and datasets that did not exist.
+
+## What changed
+
+Words are counted by `wc -w`, with examples and tables. An example is a fenced block of commands, code or configuration.
+
+| Folder | Words before | After | Pages | Examples |
+|---|---|---|---|---|
+| `physicists/` | 18,838 | 8,229 | 17 to 16 | 41 to 72 |
+| `sites/` | 6,906 | 2,415 | 7 to 8 | 17 to 22 |
+| `operators/` | 9,952 | 4,314 | 8 to 10 | 21 to 34 |
+| `reference/jobs.md`, `limits.md` and the index | | 2,638 | 3 | |
+
+The operators' pages also took over backups, recovery and the sizing of caches from the design pages.
+
+| A fact | Went to |
+|---|---|
+| That a reader acts on, and every way to get a wrong result | The guide, beside the example that it concerns |
+| That a program relies on: placeholders, variables, the manifest, exit codes | `reference/jobs.md` |
+| A number that a user can run into, or something that has met only mocks | `reference/limits.md` |
+| A flag or a setting | The generated pages |
+| An exact threshold, or what happens at each fault | The end of its decision's entry here |
+
+The last is 19,000 words in 45 entries, moved as they stood. So the manual is shorter, and the project is not. Those sections are as dense as ever, and some repeat what a guide now says.
+
+Shortening the sentences was rejected, since that is how the pages became riddles. So was keeping every rule in `limits.md`, which would have been the same list of exceptions under another name.
+
+## Running the examples
+
+`examples/tutorial/practice.sh` starts a grid with toy files, and readers and CI both use it. `python/tests/test_guides.py` runs 24 pages on it, each in one shell and one Python session.
+Twelve outputs that cannot vary are compared. The others are excerpts of real runs, except for a progress line, a warning of slow caches and a table of waiting matchmakers, which come from the old pages.
+The tutorial and the installation start their own grids, and keep their tests in `internal/e2e`.
+
+A block marked `norun` needs an outside system, a terminal or more servers. `cli.TestTheGuidesExamplesParse` gives its `tess` commands, and all the guides' YAML, to the real parsers, in 0.1 s.
+That misses what only the leader checks in a layout, and a `tess` that follows `ssh` or `podman`.
+
+| Choice | Why |
+|---|---|
+| A grid for each page | It costs about 3 CPU seconds a page. With one for all, a page could lean on another's datasets, and the operators' pages remove servers and keys. |
+| Software that calls the mounted Python | The real environment is 2.7 GB, and every grid would need it uploaded. The README's test does that once. Its `hadd` is a stand-in too. |
+| One pilot of two slots | With two pilots, one run took 368 CPU seconds. With one, ten runs took 257 to 305, and all passed. The grids are about a third of that; a guess that they dominated was wrong. |
+| `pilot --check --join` is not run | It gives each server 5 s, which a starved machine can miss. |
+
+A run takes about 100 s on three busy cores. Both tests were seen to fail on a wrong flag or key, and the first also on a wrong output and a Python error.
+
+## What trying the pages found
+
+- The old page's `law run` needs `--local-scheduler` where no scheduler runs. Without it, law spends a minute calling port 8082, and fails.
+- `import tess` does not bring `tess.source`, which the old table of calls suggested.
+- A second `run-local` of one job is refused until its folder is removed, so the old page's three lines could not be run in turn.
+- Nearly every first submission warns that its jobs cannot save. The first page now gives `--estimate`, and says why.
+- `result()` of a sample gives its warning twice. That is not fixed.
