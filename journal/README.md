@@ -164,5 +164,6 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 ## The code
 
 - [Names and folders](names.md)
+- [Guides that a newcomer can follow](manual.md)
 - [One attempt, in packages that do not know it](job-packages.md)
 - [The dispatcher's parts](dispatcher-parts.md)
