@@ -21,7 +21,7 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	}
 	dir := t.TempDir()
 	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
-	run(t, "go", "build", "-buildvcs=false", "-o", binary, ".")
+	build(t, binary)
 	run(t, binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
 	run(t, binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--deliver", "--limit", "400") // speed is not what is tested
 	run(t, binary, "plot", out)
@@ -52,7 +52,7 @@ func TestSmallHeavyNightKeepsEveryPromise(t *testing.T) {
 	}
 	dir := t.TempDir()
 	binary, night, out := filepath.Join(dir, "tessbench"), filepath.Join(dir, "night"), filepath.Join(dir, "out")
-	run(t, "go", "build", "-buildvcs=false", "-o", binary, ".")
+	build(t, binary)
 	run(t, binary, "generate", "heavy-night", "1", night, "--scale", "0.02", "--length", "0.05", "--regions", "2", "--divisible", "0.2")
 	run(t, binary, "replay", night, "--out", out, "--work", dir, "--limit", "400")
 
@@ -77,6 +77,11 @@ func TestSmallHeavyNightKeepsEveryPromise(t *testing.T) {
 	if len(crashes) == 0 || len(paced) < 3 {
 		t.Errorf("%d jobs crashed, and machines had the paces %v", len(crashes), paced)
 	}
+}
+
+func build(t *testing.T, binary string) {
+	t.Helper()
+	run(t, "go", "build", "-buildvcs=false", "-ldflags=-s", "-o", binary, ".")
 }
 
 func run(t *testing.T, argv ...string) {

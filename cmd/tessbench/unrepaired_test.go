@@ -3,9 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"example.org/tess/internal/bench/check"
@@ -62,11 +60,8 @@ func TestFaultsThatNobodyRepairsBreakNoPromise(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for _, argv := range [][]string{{"go", "build", "-buildvcs=false", "-o", binary, "."}, {binary, "replay", dir, "--out", out, "--work", dir}} {
-		if output, err := exec.CommandContext(t.Context(), argv[0], argv[1:]...).CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", strings.Join(argv, " "), err, output)
-		}
-	}
+	build(t, binary)
+	run(t, binary, "replay", dir, "--out", out, "--work", dir)
 	var report check.Report
 	if err := scenario.ReadJSON(filepath.Join(out, reportFile), &report); err != nil {
 		t.Fatal(err)

@@ -29,7 +29,8 @@ func buildRelease(t *testing.T, commit string) string {
 		t.Skipf("needs git, and a clone that goes back to %s", commit)
 	}
 	dir := t.TempDir()
-	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, commit, dir)
+	const quickly = "-ldflags=-s -gcflags='example.org/...=-dwarf=false -l'" // no symbols and no inlining save a third of the time
+	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" `+quickly+" -o tess ./cmd/tess", commit, dir)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("build %s: %v\n%s", commit, err, out)
 	}
