@@ -104,7 +104,21 @@ func (g *Grid) Kill(name string) *os.ProcessState {
 }
 
 // Stop ends all the grid's processes.
-func (g *Grid) Stop() error {
+func (g *Grid) Stop() error { return stop(g.asStarted()) }
+
+// Discard is Stop for a grid that will not run again. It kills the matchmakers, whose leader would wait a second for a successor.
+func (g *Grid) Discard() error {
+	all := g.asStarted()
+	with := func(roles ...string) []Process {
+		return slices.DeleteFunc(slices.Clone(all), func(p Process) bool { return !slices.Contains(roles, p.Role) })
+	}
+	err := stop(with(Factory, Pilot))
+	end(with("matchmaker"), syscall.SIGKILL)
+	return errors.Join(err, stop(all))
+}
+
+// asStarted lists the processes, and again with any extra arguments that they were started with.
+func (g *Grid) asStarted() []Process {
 	processes := g.Processes()
 	for _, p := range g.Processes() {
 		if c := g.child(p.Name); c != nil {
@@ -112,7 +126,7 @@ func (g *Grid) Stop() error {
 			processes = append(processes, p)
 		}
 	}
-	return stop(processes)
+	return processes
 }
 
 // Down ends the processes of the grid in dir.
@@ -177,6 +191,9 @@ func exited(h *os.Process) bool {
 // findRunning finds processes by their command lines, which name their folders. A recorded pid
 // would miss a node that was started again by hand, and could have passed to a stranger.
 func findRunning(processes []Process) (pids []int) {
+	if len(processes) == 0 {
+		return nil
+	}
 	wanted := map[string]bool{}
 	for _, p := range processes {
 		wanted[strings.Join(p.Argv, "\x00")] = true

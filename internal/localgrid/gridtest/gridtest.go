@@ -133,7 +133,7 @@ func (g *Grid) adopt() *Grid {
 		if t.Failed() {
 			g.printLogs()
 		}
-		if err := g.Stop(); err != nil {
+		if err := g.Discard(); err != nil {
 			t.Error(err)
 		}
 	})
