@@ -46,3 +46,20 @@ func TestALateRegionPutsOffWhatOthersCanRun(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoLinksRelieveALateRegionOfDifferentJobs(t *testing.T) {
+	g := newRig(t, Config{Links: map[string]float64{"a": gib / 20, "b": gib / 20, "c": gib / 20}})
+	g.hold("a", span(0, 60)...)
+	g.join(Machine{Resources: Resources{Cores: 2}, Region: "a"})
+	g.submit(Task{User: "u"}, many(60, reading(span(0, 24)...))...)
+	g.submit(Task{User: "u"}, many(20, reading(span(30, 54)...))...)
+	g.settle()
+	g.hold("b", span(0, 12)...)
+	g.hold("c")
+	for _, r := range []string{"b", "c"} {
+		g.join(Machine{Resources: Resources{Cores: 100}, Region: r})
+	}
+	if landed := g.carry("c", 3); landed[2] < 30 {
+		t.Errorf("region b had half of files 0 to 23, and c staged %v", landed)
+	}
+}

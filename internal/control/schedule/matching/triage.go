@@ -27,6 +27,8 @@ const (
 	lateBy = 1.05
 	// Jobs whose ties by data differ by less than this count as alike, so that fair share orders them.
 	alike = 0.1
+	// One that is cheaper to move than most must be this much firmer than the average in all, to keep its turn.
+	firmer = 0.7
 )
 
 // putsOff reports whether r should run j only for want of other work. The firmest of such jobs should go first.
@@ -55,7 +57,7 @@ func (m *Matcher) putsOff(j *state.Job, r *state.Region, regret float64) (firmne
 		return byData, true
 	default:
 		late := finish > lateBy*m.Plan.Horizon+m.Length/60
-		return firmness, late && (byData+alike)*all.work < all.byData && firmness*all.work < all.inAll
+		return firmness, late && (byData+alike)*all.work < all.byData && (firmness-firmer)*all.work < all.inAll
 	}
 }
 

@@ -44,6 +44,9 @@ func (p *Stager) hasteOf(j *state.Job, f *state.File) haste {
 // firstCopy turns the plan's gain into that of completing a job in r, if it is ready nowhere.
 func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float64 {
 	j := h.job
+	if !j.Divisible() { // the plan may mean it for a link that will come to it last, and no factor raises a gain of nothing
+		gain += h.hurry / 2
+	}
 	d, near := distance(j, r, h.slack), 1.0
 	switch late := d > float64(j.Spots[r.Index].Lack); {
 	case d <= h.nearest:
@@ -60,6 +63,16 @@ func (p *Stager) firstCopy(h haste, r *state.Region, gain, hunger float64) float
 func (p *Stager) secondCopy(h haste, r *state.Region, gain float64) float64 {
 	planned := min(gain/p.Plan.Toll(h.job.Group, r.Index), 1) * p.Plan.LinkBound
 	return gain * (1 + planned*planned*h.hurry)
+}
+
+// unraced is 1, unless another region has got further with a second copy for j, and gains about as much by it. Only one of them could run it.
+func unraced(j *state.Job, r *state.Region, gains []float32) float64 {
+	other := j.Nearest.Index
+	if gains[other] <= gains[r.Index]/2 {
+		return 1
+	}
+	near := min(float64(j.Spots[other].Lack)/float64(j.Spots[r.Index].Lack), 1)
+	return near * near * near
 }
 
 // placed reports whether a region that could run j holds or has ordered what it reads of f.

@@ -81,7 +81,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			case gain+hunger < leastGain && wait < state.Never:
 				gain = 0
 			default:
-				gain = p.secondCopy(haste, r, gain) + hunger
+				gain = (p.secondCopy(haste, r, gain) + hunger) * unraced(j, r, gains)
 			}
 			if gain == 0 {
 				continue
