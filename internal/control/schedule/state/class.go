@@ -72,7 +72,9 @@ type classKey struct {
 }
 
 func tagKey(tags []string) string {
-	return strings.Join(slices.Sorted(slices.Values(tags)), "\x00")
+	sorted := append(make([]string, 0, 16), tags...) // which mostly stays on the stack
+	slices.Sort(sorted)
+	return strings.Join(sorted, "\x00")
 }
 
 func keyOf(n spec.Needs) classKey {
