@@ -19,11 +19,11 @@ type call struct {
 }
 
 // callsOf takes over a relay's requests. The leader keeps each pilot's newest, so those of one site's token share the parts in which they are equal.
-func callsOf(asks []*api.Ask) []call {
-	calls, last := make([]call, len(asks)), map[string]*call{}
+func callsOf(asks []*api.Ask) []*call {
+	calls, last := make([]*call, len(asks)), map[string]*call{}
 	for i, ask := range asks {
 		req, session, m := ask.GetRequest(), ask.GetPilot(), ask.GetRequest().GetMachine()
-		calls[i] = call{req, session, session.GetName(), req.GetIncarnation(), req.GetSeq(), m.GetTotal().GetCores(), urgencyOf(req)}
+		calls[i] = &call{req, session, session.GetName(), req.GetIncarnation(), req.GetSeq(), m.GetTotal().GetCores(), urgencyOf(req)}
 		if session.GetRole() != api.Role_ROLE_PILOT || m == nil {
 			continue
 		}
@@ -34,7 +34,7 @@ func callsOf(asks []*api.Ask) []call {
 				m.Tags, m.Total = other.GetTags(), other.GetTotal()
 			}
 		}
-		last[session.GetId()] = &calls[i]
+		last[session.GetId()] = calls[i]
 	}
 	return calls
 }

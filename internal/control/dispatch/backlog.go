@@ -17,6 +17,7 @@ type backlog struct {
 	*generation
 	sched   backlogScheduler
 	sites   *sites
+	spans   *spans
 	opening func() // is called before a task is opened
 
 	tasks    map[uint64]*queue.Task        // those whose jobs may be bound
@@ -35,14 +36,12 @@ type backlog struct {
 
 // Waiting implements schedule.Source.
 func (b *backlog) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
-	v := b.view(task)
-	for n := from; v != nil && n < to; n++ {
-		if may, err := v.MayWait(n); b.check(err) && may {
-			if j, err := v.Job(n); b.check(err) {
-				units = append(units, b.waitingUnits(j, 0, allSteps)...)
-			}
-		}
+	jobs := b.spans.take(schedule.Span{Task: task, From: from, To: to})
+	units = make([]schedule.Job, 0, len(jobs))
+	for _, j := range prefetched(jobs, fetchJobs) {
+		units = b.appendWaiting(units, j, 0, allSteps)
 	}
+	b.spans.hints.WillEnter(units)
 	return units
 }
 
@@ -68,7 +67,8 @@ func (b *backlog) open(t *queue.Task) {
 	b.sites.admit(t.ID, t.Needs)
 	b.sched.CloseTask(t.ID)
 	spec := b.taskSpec(t)
-	if v := b.view(t.ID); v != nil {
+	v := b.view(t.ID)
+	if v != nil {
 		var err error
 		spec.Software, err = v.SoftwareBytes()
 		b.check(err)
@@ -76,13 +76,8 @@ func (b *backlog) open(t *queue.Task) {
 	}
 	b.sched.OpenTask(spec)
 	b.setColumns(t.ID, cmp.Or(b.columns[t.ID], t.Columns))
-	b.recallRuns(t.ID)
-}
-
-// recallRuns tells the scheduler how long a task's jobs have taken so far.
-func (b *backlog) recallRuns(task uint64) {
-	if p, err := queue.ReadProgress(b.db, task); b.check(err) {
-		b.sched.RecallRuns(task, int(p.GetCommitted()), p.GetCommittedWallS())
+	if v != nil {
+		b.sched.RecallRuns(t.ID, int(v.Progress.GetCommitted()), v.Progress.GetCommittedWallS())
 	}
 }
 
@@ -102,7 +97,7 @@ func (b *backlog) close(task uint64) {
 func (b *backlog) offer(id schedule.JobID) {
 	delete(b.suspects, id.Task)
 	if j := b.job(id); j != nil {
-		for _, u := range b.waitingUnits(j, 0, allSteps) {
+		for _, u := range b.appendWaiting(nil, j, 0, allSteps) {
 			b.sched.Offer(u)
 		}
 	}
@@ -117,7 +112,7 @@ func (b *backlog) offerChange(c queue.Change, j *queue.Job, end uint32) {
 	if j == nil {
 		return
 	}
-	for _, u := range b.waitingUnits(j, c.First, end) {
+	for _, u := range b.appendWaiting(nil, j, c.First, end) {
 		if b.tasks[c.Task.ID] == nil {
 			b.open(c.Task)
 		}
@@ -125,16 +120,16 @@ func (b *backlog) offerChange(c queue.Change, j *queue.Job, end uint32) {
 	}
 }
 
-// waitingUnits is the one way from the log to the scheduler. It returns the steps from first up to end that wait in
+// appendWaiting is the one way from the log to the scheduler. It appends the steps from first up to end that wait in
 // the log, less those whose bindings are on their way there. If one of those is refused, the job is offered again.
-func (b *backlog) waitingUnits(j *queue.Job, first, end uint32) (units []schedule.Job) {
+func (b *backlog) appendWaiting(units []schedule.Job, j *queue.Job, first, end uint32) []schedule.Job {
 	pieces, id := j.WaitingPieces(first, end), schedule.JobID{Task: j.Task.ID, Job: j.Number}
 	if len(pieces) == 0 || b.holdForRules(j) {
-		return nil
+		return units
 	}
 	if err := queue.CheckJobBytes(j.Sizes); err != nil {
 		b.fail(id, err.Error())
-		return nil
+		return units
 	}
 	for _, a := range b.unlogged[id] {
 		pieces = without(pieces, a)

@@ -30,6 +30,15 @@ type batch struct {
 	future   *replica.Future
 }
 
+// cut takes the first n operations out of b.
+func (b *batch) cut(n int) batch {
+	first := batch{ops: slices.Clip(b.ops[:n]), then: slices.Clip(b.then[:n]), settings: b.settings}
+	if b.ops, b.then = b.ops[n:], b.then[n:]; len(b.ops) == 0 {
+		*b = batch{}
+	}
+	return first
+}
+
 func (g *generation) log(op *queue.Op, then func(accepted bool)) {
 	g.pending.ops, g.pending.then = append(g.pending.ops, op), append(g.pending.then, then)
 }
@@ -37,30 +46,29 @@ func (g *generation) log(op *queue.Op, then func(accepted bool)) {
 // flush submits the pending operations, in order, as far as the log keeps up.
 func (g *generation) flush() {
 	for len(g.pending.ops) > 0 && len(g.toSubmit)+len(g.inFlight) < maxInFlight {
-		n := 0
-		for size := 0; n < min(len(g.pending.ops), maxOps) && size < maxBatchBytes; n++ {
-			size += proto.Size(g.pending.ops[n])
-		}
-		b := batch{ops: slices.Clip(g.pending.ops[:n]), then: slices.Clip(g.pending.then[:n]), settings: g.settings}
-		g.pending.ops, g.pending.then = g.pending.ops[n:], g.pending.then[n:]
-		if len(g.pending.ops) == 0 {
-			g.pending = batch{}
-		}
-		g.toSubmit <- b
+		g.pending.settings = g.settings
+		g.toSubmit <- g.pending.cut(min(len(g.pending.ops), maxOps))
 	}
 }
 
-// submitBatches encodes outside the loop.
+// submitBatches measures and encodes outside the loop.
 func (g *generation) submitBatches() {
 	defer close(g.inFlight)
-	for b := range g.toSubmit {
-		cmd, err := queue.EncodeBatch(b.ops, b.settings)
-		if err != nil {
-			g.post(func() { g.check(err) })
-			return
+	for rest := range g.toSubmit {
+		for len(rest.ops) > 0 {
+			n := 0
+			for size := 0; n < len(rest.ops) && size < maxBatchBytes; n++ {
+				size += proto.Size(rest.ops[n])
+			}
+			b := rest.cut(n)
+			cmd, err := queue.EncodeBatch(b.ops, b.settings)
+			if err != nil {
+				g.post(func() { g.check(err) })
+				return
+			}
+			b.future = g.Log.Submit(g.ctx, queue.Tag, cmd)
+			g.inFlight <- b
 		}
-		b.future = g.Log.Submit(g.ctx, queue.Tag, cmd)
-		g.inFlight <- b
 	}
 }
 
@@ -95,7 +103,8 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 	for _, id := range b.Preempts {
 		r.displace(r.attempts[id])
 	}
-	a := r.track(b.ID, r.backlog.tasks[b.ID.Task], p)
+	a := &attempt{id: b.ID, task: r.backlog.tasks[b.ID.Task], pilot: p, bound: r.now, end: allSteps}
+	r.track(a)
 	r.backlog.proposed(a)
 	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: api.Clip(p.request.GetMachine().GetHost())}
 	a.steps, a.returned = b.Steps, b.Returns

@@ -1,7 +1,7 @@
 package dispatch
 
 import (
-	"runtime"
+	"time"
 )
 
 // An urgency orders the pilots that wait to be reconciled.
@@ -18,8 +18,10 @@ const (
 	// pilotsPerTurn bounds a turn, for each urgency. After an election every pilot speaks at
 	// once, and commits must not wait until all have been understood.
 	pilotsPerTurn = 1000
-	// fewPerTurn is how many renewals a turn takes if it has little else to do, since a match takes three turns, or if slots wait.
+	// fewPerTurn is how many renewals a turn takes before it matches, and then at a time.
 	fewPerTurn = 128
+	// mostForRenewals bounds the time for the others, since a match takes three turns.
+	mostForRenewals = 8 * time.Millisecond
 	// crowd is so many bindings in one turn that more slots are likely to wait.
 	crowd = 400
 )
@@ -34,24 +36,32 @@ func (r *reconciler) enqueue(p *pilot, u urgency) {
 }
 
 func (r *reconciler) reconcileDue() {
-	renewals := 2 * (r.reconcileSome(answerable, pilotsPerTurn) + r.reconcileSome(urgent, pilotsPerTurn))
-	switch inherited := len(r.due[routine]) > 0 && !r.due[routine][0].enrolled; {
-	case len(r.due[urgent]) > 0, inherited && r.lastBound >= crowd:
-		renewals = 0
-	case inherited: // the scheduler has yet to hear of their jobs
-		renewals = pilotsPerTurn
-	}
-	r.reconcileSome(routine, min(max(renewals, fewPerTurn), pilotsPerTurn))
+	r.reconcileSome(answerable, pilotsPerTurn)
+	r.deliver()
+	r.reconcileSome(urgent, pilotsPerTurn)
+	r.reconcileSome(routine, fewPerTurn)
+	r.deliver() // what is ready does not wait for matching
 }
 
-// reconcileSome takes up to so many pilots of one urgency, and returns how many there were.
-func (r *reconciler) reconcileSome(u urgency, most int) int {
+// catchUp ends a turn. It gives the renewals that have piled up as long as the turn has taken so far, unless slots wait.
+func (r *reconciler) catchUp(took time.Duration, crowded bool) {
+	if crowded && len(r.due[routine]) > 0 && !r.due[routine][0].enrolled { // enrolling one takes as long as several renewals
+		return
+	}
+	until := time.Now().Add(min(took, mostForRenewals))
+	for len(r.due[routine]) > 0 && len(r.due[urgent])+len(r.due[answerable]) == 0 && time.Now().Before(until) {
+		r.reconcileSome(routine, fewPerTurn)
+		r.again() // to match and log what follows from them
+	}
+}
+
+// reconcileSome takes up to so many pilots of one urgency.
+func (r *reconciler) reconcileSome(u urgency, most int) {
 	n := min(most, len(r.due[u]))
 	pilots := r.due[u][:n]
 	r.due[u] = r.due[u][n:]
-	prefetch(pilots)
-	r.readInherited(pilots)
-	for _, p := range pilots {
+	r.readForEnrolment(pilots)
+	for _, p := range prefetched(pilots, r.fetch.requests) {
 		if p.due == u {
 			p.due = notDue
 			r.reconcile(p)
@@ -62,33 +72,4 @@ func (r *reconciler) reconcileSome(u urgency, most int) int {
 	if len(r.due[u]) > 0 {
 		r.again()
 	}
-	return n
-}
-
-// prefetch brings what reconciling reads into the CPU's caches. In so short a loop the misses of several pilots overlap.
-func prefetch(pilots []*pilot) {
-	var sum uint64
-	for _, p := range pilots {
-		req := p.request
-		sum += uint64(p.cores) + p.health.ID + uint64(len(req.GetLessons())+len(req.GetPeeked())+len(req.GetMachine().GetVersion()))
-		for _, h := range req.GetHeld() {
-			sum += h.GetId().GetTask() + uint64(h.GetUsage().GetNextStep()) + uint64(h.GetUsage().GetReadBytes())
-		}
-		for _, a := range p.attempts {
-			sum += a.id.Task + uint64(len(a.stall.Sites)) + uint64(a.phase) + uint64(len(a.usage.GetUnsaved()))
-		}
-	}
-	runtime.KeepAlive(sum)
-}
-
-// prefetchLeases does the same for what a look at their leases reads.
-func prefetchLeases(pilots []*pilot) {
-	var sum uint64
-	for _, p := range pilots {
-		sum += uint64(p.cores) + uint64(len(p.region))
-		if p.health.RestsAt(0) {
-			sum++
-		}
-	}
-	runtime.KeepAlive(sum)
 }

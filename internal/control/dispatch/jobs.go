@@ -3,6 +3,7 @@ package dispatch
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
@@ -39,7 +40,7 @@ type attempt struct {
 	carriedUntil float64
 	stuckSince   float64 // when that relay first said that it gets nowhere
 
-	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
+	ahead atomic.Pointer[readUnit] // for its pilot's enrolment, and dropped then
 
 	phase       api.Held_Phase
 	usage       *api.Usage
@@ -61,9 +62,10 @@ func wireID(id schedule.AttemptID) *api.AttemptID {
 
 // follow takes the queue's changes, and the jobs that were read ahead for them.
 func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
-	for i, c := range changes {
+	for i, c := range prefetched(changes, r.fetch.changes) {
 		id := schedule.JobID{Task: c.Task.ID, Job: c.Job}
 		delete(r.backlog.suspects, id.Task)
+		r.backlog.spans.outdate(c)
 		switch c.Kind {
 		case queue.TaskRunnable:
 			r.backlog.open(c.Task)
@@ -83,39 +85,50 @@ func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 	}
 }
 
-func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
+// attemptOf returns the attempt that the log speaks of, or nil.
+func (r *reconciler) attemptOf(run *queue.Run) *attempt {
 	id := attemptID(run.GetAttempt().GetId())
-	a := r.attempts[id]
-	if a == nil { // an earlier leader bound it
-		at := run.GetAttempt()
-		p := r.pilot(run.GetIncarnation(), at.GetPilot(), &api.Claims{Site: at.GetSite(), Region: at.GetRegion()})
-		a = r.track(id, t, p)
-		a.race(races{r}.raced(id.JobID, at.GetRaces()))
-		a.racesFrom = at.GetRacesFrom()
-		a.returned = true // only that leader knew
-		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
-		r.pins.inherited[p.region] = append(r.pins.inherited[p.region], id)
-		if run.Handout() {
-			returns{r}.adopted(a)
+	if p := r.pilots[run.GetIncarnation()]; p != nil {
+		if a := r.attempt(p, id); a != nil {
+			return a
 		}
+	}
+	return r.attempts[id]
+}
+
+func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
+	a := r.attemptOf(run)
+	if a == nil { // an earlier leader or a relay started it
+		l := r.legacyOf(t, run)
+		a = l.attempt
+		a.pilot = r.pilot(a.pilot.id, a.pilot.name, a.pilot.health.Site, a.pilot.region)
+		r.track(a)
+		r.takeOver(l)
 	} else {
 		r.backlog.answered(a)
 		r.pins.pinRedone(a)
+		a.markLogged(run)
 	}
+	r.touch(a.pilot)
+}
+
+func (a *attempt) markLogged(run *queue.Run) {
 	if at := run.GetAttempt(); at.GetEndStep() > 0 {
 		a.end, a.steps = min(a.end, at.GetEndStep()), at.GetSteps()
 	}
 	a.logged, a.cores = true, run.GetResources().GetCores()
-	r.touch(a.pilot)
 }
 
-func (r *reconciler) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
-	if r.attempts[id] != nil {
-		panic(fmt.Sprintf("attempt %v is bound twice", id))
+func (r *reconciler) track(a *attempt) {
+	r.index(a)
+	a.pilot.attempts = append(a.pilot.attempts, a)
+}
+
+func (r *reconciler) index(a *attempt) {
+	if r.attempts[a.id] != nil {
+		panic(fmt.Sprintf("attempt %v is bound twice", a.id))
 	}
-	a := &attempt{id: id, task: t, pilot: p, bound: r.now, end: allSteps}
-	r.attempts[id], p.attempts = a, append(p.attempts, a)
-	return a
+	r.attempts[a.id] = a
 }
 
 // wholeJob names the job that a runs some steps of.
@@ -131,7 +144,9 @@ func (r *reconciler) untrack(a *attempt) {
 		r.unsaved.set(a, false)
 	}
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
-	r.sched.End(a.id, nil)
+	if !a.ending { // or the scheduler has been told
+		r.sched.End(a.id, nil)
+	}
 	r.pins.sched.Unpin(a.id)
 	r.withdrawOffer(a)
 }
@@ -142,7 +157,7 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 	if queue.Finished(outcome) {
 		r.lastProgress = r.now
 	}
-	if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
+	if a := r.attemptOf(run); a != nil {
 		r.untrack(a)
 		saved := run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0
 		a.pilot.over = slices.Insert(a.pilot.over, 0, overAttempt{a.id, queue.Finished(outcome), queue.Finished(outcome) && saved})

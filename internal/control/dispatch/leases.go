@@ -5,6 +5,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/prefetch"
 )
 
 const (
@@ -31,11 +32,12 @@ func (r *reconciler) sweepLeases() {
 }
 
 func (r *reconciler) checkLeases() {
-	next := r.roll[min(r.cursor, len(r.roll)):]
-	prefetchLeases(next[:min(len(next), r.toCheck, leasesPerTurn)])
-	for range min(r.toCheck, leasesPerTurn) {
+	for i := range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
+		if i%prefetch.Size == 0 {
+			r.fetch.leases(r.roll[r.cursor:])
+		}
 		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 || !p.gone(r.generation) {
 			r.checkLease(p)
 			r.cursor++
@@ -137,11 +139,10 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 		}
 		return
 	}
-	j := r.job(a.id.JobID)
-	r.pins.pin(a, j)
+	r.pins.pin(a)
 	r.sched.End(a.id, nil)
 	r.orphans[a.id.JobID] = a
-	r.offerOrphan(a, j)
+	r.offerOrphan(a, r.job(a.id.JobID))
 }
 
 func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {

@@ -64,22 +64,35 @@ func (p *pilot) findOver(id *api.AttemptID) (_ overAttempt, found bool) {
 	return overAttempt{}, false
 }
 
-func (r *reconciler) pilot(id uint64, name string, claims *api.Claims) *pilot {
+func (r *reconciler) pilot(id uint64, name, site, region string) *pilot {
 	p := r.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, name: name, region: unique.Make(claims.GetRegion()).Value(), site: r.sites.get(claims.GetSite()), heard: r.now, checked: r.now}
-		p.health = health.Pilot{ID: id, Name: p.name, Site: p.site.name}
-		r.pilots[id], r.roll = p, append(r.roll, p)
-		if p.site.pilots[p.name] == nil {
-			p.site.pilots[p.name] = p
-		}
+		p = r.newPilot(id, name, site, region)
+		r.enlist(p)
+		p.claimName()
 	}
 	return p
 }
 
+func (g *generation) newPilot(id uint64, name, site, region string) *pilot {
+	return &pilot{id: id, name: name, region: unique.Make(region).Value(), heard: g.now, checked: g.now, health: health.Pilot{ID: id, Name: name, Site: site}}
+}
+
+func (r *reconciler) enlist(p *pilot) {
+	p.site = r.sites.get(p.health.Site)
+	p.health.Site = p.site.name // which all of its pilots share
+	r.pilots[p.id], r.roll = p, append(r.roll, p)
+}
+
+func (p *pilot) claimName() {
+	if p.site.pilots[p.name] == nil {
+		p.site.pilots[p.name] = p
+	}
+}
+
 // hear takes a pilot's request. A repeat of the newest is answered again.
 func (r *reconciler) hear(rel *relay, c *call) {
-	req, p := c.request, r.pilot(c.incarnation, c.name, c.session)
+	req, p := c.request, r.pilot(c.incarnation, c.name, c.session.GetSite(), c.session.GetRegion())
 	if p.name != c.name || p.site.name != c.session.GetSite() || c.seq < p.seq {
 		return
 	}
@@ -180,13 +193,22 @@ func (r *reconciler) reconcile(p *pilot) {
 
 // own returns p's logged attempt with the id, or nil.
 func (r *reconciler) own(p *pilot, id *api.AttemptID) *attempt {
-	var a *attempt
-	if key := attemptID(id); len(p.attempts) > 0 && p.attempts[0].id == key {
-		a = p.attempts[0] // most pilots have one, and a look-up in so large a map misses the CPU's caches
-	} else {
-		a = r.attempts[key]
+	if a := r.attempt(p, attemptID(id)); a != nil && a.logged {
+		return a
 	}
-	if a != nil && a.pilot == p && a.logged {
+	return nil
+}
+
+// fewAttempts are quicker to go through than to look up in a map of all, which misses the CPU's caches.
+const fewAttempts = 4
+
+// attempt returns p's attempt with the id, or nil.
+func (r *reconciler) attempt(p *pilot, id schedule.AttemptID) *attempt {
+	if len(p.attempts) <= fewAttempts {
+		if i := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.id == id }); i >= 0 {
+			return p.attempts[i]
+		}
+	} else if a := r.attempts[id]; a != nil && a.pilot == p {
 		return a
 	}
 	return nil
@@ -315,8 +337,7 @@ func (r *reconciler) enrol(p *pilot) {
 		r.disenrol(p)
 	}
 	for _, a := range p.attempts {
-		j := a.job
-		a.job = nil
+		ahead := a.ahead.Swap(nil)
 		if a.stall.Offered != api.Trouble_TROUBLE_UNSPECIFIED && !a.ending && r.orphans[a.id.JobID] == a && !r.backlog.sched.Offers(a.id.JobID) {
 			r.offerOrphan(a, r.job(a.id.JobID)) // its task has been read afresh since
 		}
@@ -324,11 +345,8 @@ func (r *reconciler) enrol(p *pilot) {
 			continue
 		}
 		r.withdrawOffer(a)
-		if j == nil {
-			j = r.job(a.id.JobID)
-		}
-		if j != nil {
-			r.sched.Adopt(p.id, r.taskSpec(a.task), a.unit(j), r.now-a.bound)
+		if u, ok := r.unitOf(a, ahead); ok {
+			r.sched.Adopt(p.id, r.taskSpec(a.task), u, r.now-a.bound)
 		}
 	}
 }

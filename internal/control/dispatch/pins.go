@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 )
 
@@ -29,7 +28,7 @@ func (ps *pins) pinInherited(region string) bool {
 	for ; len(ids) > 0 && ps.left > 0; ids = ids[1:] {
 		if a := ps.attempts[ids[0]]; a != nil && (!ps.sched.Pins(a.id) || a.id.Attempt > 1) { // see pinRedone
 			ps.left--
-			ps.pin(a, ps.job(a.id.JobID))
+			ps.pin(a)
 		}
 	}
 	ps.inherited[region] = ids
@@ -40,12 +39,12 @@ func (ps *pins) pinInherited(region string) bool {
 	return true
 }
 
-// pin keeps the inputs that a, whose job is j, may still read, until the log has ended it.
-func (ps *pins) pin(a *attempt, j *queue.Job) {
-	if j == nil {
+// pin keeps the inputs that a may still read, until the log has ended it.
+func (ps *pins) pin(a *attempt) {
+	u, ok := ps.unitOf(a, a.ahead.Load())
+	if !ok {
 		return
 	}
-	u := a.unit(j)
 	if reached := max(a.id.Piece, a.usage.GetNextStep()); reached < u.Next {
 		a.redoesTo, u.Next = u.Next, reached
 	}
@@ -56,7 +55,7 @@ func (ps *pins) pin(a *attempt, j *queue.Job) {
 func (ps *pins) pinRedone(a *attempt) {
 	if a.id.Attempt > 1 && a.steps > 1 {
 		if j := ps.job(a.id.JobID); j != nil && a.unit(j).Next > a.id.Piece {
-			ps.pin(a, j)
+			ps.pin(a)
 		}
 	}
 }
@@ -69,6 +68,6 @@ func (ps *pins) unpinRedone(a *attempt) {
 	a.redoesTo = 0
 	ps.sched.Unpin(a.id)
 	if !ps.sched.Pins(a.id) {
-		ps.pin(a, ps.job(a.id.JobID))
+		ps.pin(a)
 	}
 }

@@ -48,7 +48,10 @@ func (r races) rival(id schedule.AttemptID) (u schedule.Job, ok bool) {
 
 // raced finds the live attempt that an earlier leader's racer names. A handout is known by more than its number.
 func (r races) raced(id schedule.JobID, number uint32) *attempt {
-	if a := r.attempts[schedule.AttemptID{JobID: id, Attempt: number}]; a != nil || number == 0 {
+	if number == 0 {
+		return nil
+	}
+	if a := r.attempts[schedule.AttemptID{JobID: id, Attempt: number}]; a != nil {
 		return a
 	}
 	if j := r.job(id); j != nil {

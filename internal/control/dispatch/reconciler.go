@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -42,8 +43,8 @@ type reconciler struct {
 	relays    map[string]*relay        // by session
 	contact   map[string]*contact      // by region
 
-	blank     *api.SyncResponse // is used again until one has news
-	lastBound int               // by the last Match
+	blank *api.SyncResponse // is used again until one has news
+	fetch fetcher
 
 	roll    []*pilot // all of them, in the order in which their leases are checked
 	cursor  int      // the next in roll
@@ -81,7 +82,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}
 	s, err := schedule.New(g.scheduleConfig(), source{r.backlog, r.caches})
 	r.sched, r.sites.sched, r.backlog.sched, r.pins.sched, r.caches.sched = s, s, s, s, s
-	r.stocks = s.Stocks()
+	r.stocks, r.fetch, r.backlog.spans = s.Stocks(), fetcher{r: r, hints: s.Hints()}, &spans{generation: g, hints: s.Hints()}
 	r.foresight = &foresight{generation: g, sched: s.Ahead(), nudged: make(chan struct{}, 1)}
 	return r, err
 }
@@ -157,6 +158,7 @@ func (r *reconciler) run() error {
 		}
 		r.tracked.Store(int64(len(r.attempts)))
 		r.metrics.turns.Observe(time.Since(began).Seconds())
+		runtime.Gosched() // those whom the turn has woken wait on this core, and during a collection no other is idle to take them
 		// What is due stays so while matching is paused, so the loop must not spin on it.
 		timer.Reset(max(api.Duration(min(r.nextSweep, r.sched.Due()))-time.Since(r.began), time.Millisecond))
 	}
@@ -183,16 +185,17 @@ func (r *reconciler) turn(inbox []func()) {
 	}
 	r.checkLeases()
 	r.reconcileDue()
-	r.deliver() // what is ready does not wait for matching
+	crowded := false
 	if r.roomKnown() && !r.health.Stores.Full && len(r.pending.ops) < maxOps && r.caches.warmthKnown() {
 		bound, more := r.sched.Match()
-		r.lastBound = len(bound)
-		for _, b := range bound {
+		crowded = len(bound) >= crowd
+		for _, b := range prefetched(bound, r.fetch.bindings) {
 			r.propose(b, nil)
 		}
 		r.askForTrims()
 		races{r}.remedy()
 		r.flush() // the log writes while the links are planned
+		r.backlog.spans.foresee()
 		if !r.caches.snapshotsArriving() {
 			more = r.caches.plan() || more
 		}
@@ -201,6 +204,7 @@ func (r *reconciler) turn(inbox []func()) {
 		}
 	}
 	r.flush()
+	r.catchUp(time.Since(r.began)-api.Duration(now), crowded)
 }
 
 func (r *reconciler) deliver() {

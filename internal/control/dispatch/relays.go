@@ -108,8 +108,8 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
 		returns{r}.pushed(auth.Caller(ctx).GetRegion())
-		for i := range calls {
-			r.hear(rel, &calls[i])
+		for _, c := range prefetched(calls, r.fetch.calls) {
+			r.hear(rel, c)
 		}
 		for _, h := range req.GetHangups() {
 			if p := r.pilots[h.GetIncarnation()]; p != nil && p.relay == rel && p.seq == h.GetSeq() {

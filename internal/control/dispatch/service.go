@@ -116,9 +116,15 @@ func (s *Service) runGeneration(ctx context.Context) (err error) {
 		return err
 	}
 	defer s.current.CompareAndSwap(r, nil)
+	joined := false
 	defer s.cfg.Queue.Follow(func(changes []queue.Change) {
-		jobs := r.readWaiting(changes)
-		r.post(func() { r.follow(changes, jobs()) })
+		if joined {
+			jobs := r.readWaiting(changes)
+			r.post(func() { r.follow(changes, jobs()) })
+			return
+		}
+		joined = true
+		r.post(func() { r.inherit(changes) })
 		// Calls are taken only after the queue's state, or a busy pilot could be taken for a free one.
 		s.current.Store(r)
 	})()

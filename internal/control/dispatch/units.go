@@ -142,7 +142,11 @@ func nearParts(j *queue.Job) (best string) {
 
 // unit describes what a runs of its job j.
 func (a *attempt) unit(j *queue.Job) schedule.Job {
-	u := unit(a.id.Task, j.Piece(a.id.Piece, a.end))
+	return a.running(unit(a.id.Task, j.Piece(a.id.Piece, a.end)))
+}
+
+// running makes the unit of a's steps its own.
+func (a *attempt) running(u schedule.Job) schedule.Job {
 	if u.ID = a.id; a.rival != nil {
 		u.Rival = a.rival.id.Attempt
 	}

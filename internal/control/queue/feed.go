@@ -56,11 +56,15 @@ type Change struct {
 	Kind       Kind
 	Task       *Task
 	Job        uint32
-	Waiting    uint32 // with TaskRunnable: how many jobs wait
+	Waiting    uint32       // with TaskRunnable: how many jobs wait
+	Running    *RunningJobs // with those of the present state
 	First, End uint32
 	Run        *Run
 	Blamed     []*Run // with a commit or a finished piece: its attempts that failed, which their machines may have caused
 }
+
+// OfTask reports whether c is about a whole task, and not one job.
+func (c Change) OfTask() bool { return c.Kind <= TaskEnded }
 
 // News is what the services that wait on the queue need to hear.
 type News struct {
@@ -91,8 +95,8 @@ func (f *feed) add(c Change) {
 	}
 }
 
-// Follow calls fn with the present state, as a TaskRunnable for each open task and an AttemptBound for each live
-// attempt, and then with every later change in log order. A command's changes come before its result.
+// Follow calls fn with the present state, as a TaskRunnable for each open task, with its running
+// jobs, and then with every later change in log order. A command's changes come before its result.
 // fn runs on the apply path: it may keep the slice, and must neither block nor call the Queue.
 // The feed does not cover a snapshot from another member, so it suits only a leader.
 func (q *Queue) Follow(fn func([]Change)) (stop func()) {
@@ -111,21 +115,10 @@ func (q *Queue) Follow(fn func([]Change)) (stop func()) {
 }
 
 func (q *Queue) join(f *follower) {
-	size := len(q.open)
-	for _, t := range q.open {
-		size += len(t.live)
-	}
-	changes := make([]Change, 0, size)
+	changes := make([]Change, 0, len(q.open))
 	for _, id := range slices.Sorted(maps.Keys(q.open)) {
 		t := q.open[id]
-		changes = append(changes, Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
-		for _, job := range slices.Sorted(maps.Keys(t.live)) {
-			for _, run := range t.live[job].history().GetRuns() {
-				if run.Live() {
-					changes = append(changes, Change{Kind: AttemptBound, Task: t.Task, Job: job, Run: run})
-				}
-			}
-		}
+		changes = append(changes, Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting(), Running: &RunningJobs{maps.Clone(t.live)}})
 	}
 	f.joined = true
 	f.fn(changes)

@@ -1,6 +1,9 @@
 package queue
 
 import (
+	"maps"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/internal/control/record"
@@ -23,6 +26,25 @@ func (j liveJob) history() *History {
 		panic(err) // this process has encoded it
 	}
 	return h
+}
+
+// RunningJobs are those that a task had between two commands. Decoding them is left to the reader, so that the log does not wait for it.
+type RunningJobs struct{ byNumber map[uint32]liveJob }
+
+// Len counts them.
+func (r *RunningJobs) Len() int { return len(r.byNumber) }
+
+// Attempts returns those that were live, by job and then oldest first.
+func (r *RunningJobs) Attempts() []*Run {
+	runs := make([]*Run, 0, r.Len())
+	for _, job := range slices.Sorted(maps.Keys(r.byNumber)) {
+		for _, run := range r.byNumber[job].history().GetRuns() {
+			if run.Live() {
+				runs = append(runs, run)
+			}
+		}
+	}
+	return runs
 }
 
 // A jobOf names one of an open task's jobs.

@@ -46,7 +46,14 @@ type story struct {
 
 func (s *story) follow() {
 	names := []string{"", "runnable", "stopped", "ended", "waiting", "withdrawn", "waiting", "bound", "over"}
-	s.q.Follow(func(changes []Change) {
+	s.q.Follow(func(told []Change) {
+		var changes []Change
+		for _, c := range told {
+			changes = append(changes, c)
+			for _, run := range cmp.Or(c.Running, &RunningJobs{}).Attempts() {
+				changes = append(changes, Change{Kind: AttemptBound, Task: c.Task, Job: run.GetAttempt().GetId().GetJob(), Run: run})
+			}
+		}
 		for _, c := range changes {
 			line := fmt.Sprint("  ", names[c.Kind], " ", c.Task.ID)
 			if c.Kind >= JobWaiting {
