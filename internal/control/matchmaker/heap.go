@@ -9,6 +9,8 @@ const (
 	maxHeadroom = 2 << 30
 	// headroomPerAttempt bounds the garbage beyond the usual. A grid that runs few jobs has few matches to delay.
 	headroomPerAttempt = 64 << 10
+	// manyAttempts make a grid large: marking them takes longer than a match may, and their pages overflow the CPU's table.
+	manyAttempts = 50_000
 )
 
 // headroom lets garbage grow to four times what is live beyond quickHeap, and never less than usual, up to maxHeadroom.

@@ -101,6 +101,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})
 	dispatcher.Mount(handle)
 	garbage.Allow(func(live int64) int64 { return headroom(live, dispatcher.Attempts()) })
+	large := func() bool { return dispatcher.Attempts() >= manyAttempts }
+	go garbage.Unhurry(ctx, large)
+	go useHugePages(ctx, large)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{

@@ -4,11 +4,13 @@
 package garbage
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"time"
 )
 
 // Least is enough for a short command never to collect.
@@ -23,8 +25,9 @@ func Usual(live int64) int64 { return max(live, Least) }
 //nolint:gochecknoglobals // a process has one collector
 var collector struct {
 	sync.Mutex
-	rule    Rule
-	percent int
+	rule      Rule
+	percent   int
+	unhurried bool
 }
 
 // Allow has the process follow a rule from now on, unless the operator has set GOGC.
@@ -43,15 +46,62 @@ func Allow(rule Rule) {
 
 // follow applies the rule, and does so again after the next collection.
 func follow(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
+	apply()
+	runtime.AddCleanup(new(*byte), follow, struct{}{})
+}
+
+// apply tells Go how much garbage is allowed now, and returns the share of the rule's that has gathered.
+func apply() (used float64) {
+	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
+	metrics.Read(heap)
+	live, all := int64(heap[0].Value.Uint64()), int64(heap[1].Value.Uint64())
 	collector.Lock()
 	defer collector.Unlock()
-	if percent := percentFor(collector.rule, int64(live[0].Value.Uint64())); percent != collector.percent { // setting it stops the world
+	if collector.rule == nil {
+		return 0
+	}
+	percent := percentFor(collector.rule, live)
+	if collector.unhurried {
+		percent *= leeway
+	}
+	if percent != collector.percent { // setting it stops the world
 		collector.percent = percent
 		debug.SetGCPercent(percent)
 	}
-	runtime.AddCleanup(new(*byte), follow, struct{}{})
+	return float64(all-live) / float64(collector.rule(live))
+}
+
+// An unhurried collection starts at this share of the garbage that is allowed, as early as Go ever starts one, and may go on to leeway times as much.
+const (
+	early  = 0.7
+	leeway = 3
+)
+
+// Unhurry keeps collections from holding up the process's work, whenever wanted says so and until ctx ends.
+// Go has whoever allocates help to mark, the more so the nearer its limit is. So this moves the limit, and starts each collection itself.
+func Unhurry(ctx context.Context, wanted func() bool) {
+	for ctx.Err() == nil {
+		pause := time.Second / 4
+		if collectEarly(wanted()) {
+			pause /= 10
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pause):
+		}
+	}
+	collectEarly(false)
+}
+
+func collectEarly(unhurried bool) bool {
+	collector.Lock()
+	was := collector.unhurried
+	collector.unhurried = unhurried
+	collector.Unlock()
+	if (was || unhurried) && apply() > early && unhurried {
+		runtime.GC()
+	}
+	return unhurried
 }
 
 func percentFor(rule Rule, live int64) int {
