@@ -74,6 +74,9 @@ type Result struct {
 	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
 	RSSByPhase []int64 `json:"rss_by_phase_bytes"`
 
+	FullSpeedLoop LoopResult `json:"full_speed_loop"`
+	MatchLoop     LoopResult `json:"match_loop"`
+
 	// RSSAtFullSpeed is the same at each tenth of that measurement.
 	RSSAtFullSpeed []int64 `json:"rss_at_full_speed_bytes"`
 
@@ -106,6 +109,7 @@ type FailoverResult struct {
 	RecoverS    *float64 `json:"recover_s"`             // until under a tenth of a second's slots stood empty; null if over half a lease
 	KnownS      *float64 `json:"known_s"`               // until the new leader counted every pilot, and so knew every job; null if over a lease and a quarter
 	BacklogPerS float64  `json:"backlog_commits_per_s"` // from RebindS until then
+	BySecond    []int64  `json:"commits_by_second"`     // in each from the kill, for half a lease
 	LeasesLost  int64    `json:"leases_lost"`           // running attempts stopped, or bound elsewhere, within a lease and a quarter
 }
 
@@ -195,8 +199,8 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		run  func(context.Context) error
 	}{
 		{"pilots arrive", true, r.arrive},
-		{"full speed", true, r.fullSpeed},
-		{"half of peak", true, r.halfPeak},
+		{"full speed", true, r.watchingLoop(&r.result.FullSpeedLoop, r.fullSpeed)},
+		{"half of peak", true, r.watchingLoop(&r.result.MatchLoop, r.halfPeak)},
 		{"soak", r.Soak > 0, r.soak},
 		{"nights", r.Nights > 0, r.month},
 		{"reclaim", r.Reclaim, r.reclaim},

@@ -48,7 +48,7 @@ func (r *run) loseLeader(ctx context.Context, fault string) (_ OutageResult, str
 	struck = time.Now()
 	mend, r.led = r.grid.strike(fault, r.led), ""
 	// What was asked until the fault was in force may have been answered by that leader.
-	o, dying := &outage{began: time.Now(), commits: make([]atomic.Int64, min(r.Regions, r.Pilots))}, time.Since(struck)
+	o, dying := &outage{began: time.Now(), commits: make([]atomic.Int64, min(r.Regions, r.Pilots)), bySecond: make([]atomic.Int64, r.Lease/2/time.Second)}, time.Since(struck)
 	f.outage.Store(o)
 	err := r.await(ctx, "commits resume", func() bool { first, _ := o.resumed(); return first != 0 && o.binding.Load() != 0 })
 	first, last := o.resumed()
@@ -112,12 +112,16 @@ func (r *run) failover(ctx context.Context) error {
 	result.BacklogPerS = float64(f.ended.Load()-commits) / time.Since(resumed).Seconds()
 	if recovered() {
 		result.RecoverS = new(time.Since(killed).Seconds())
+		r.Progress("the backlog was gone after %.2f s", *result.RecoverS)
 	}
 	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
 	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
 	err = errors.Join(flow.Sleep(ctx, r.Lease*5/4-time.Since(killed)), r.quiesce(ctx))
 	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
 	result.KnownS = <-known
+	for i := range f.outage.Load().bySecond {
+		result.BySecond = append(result.BySecond, f.outage.Load().bySecond[i].Load())
+	}
 	return err
 }
 
@@ -135,6 +139,7 @@ func (r *run) timeRollCall(ctx context.Context, killed time.Time) *float64 {
 			missing -= int(site.GetPilots())
 		}
 		if missing <= 0 {
+			r.Progress("every pilot was known after %.2f s", time.Since(killed).Seconds())
 			return new(time.Since(killed).Seconds())
 		}
 	}

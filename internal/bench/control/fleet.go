@@ -57,9 +57,10 @@ type (
 
 // An outage times the first answers to what was asked after it began.
 type outage struct {
-	began   time.Time
-	commits []atomic.Int64 // by region; durations, 0 until then
-	binding atomic.Int64
+	began    time.Time
+	commits  []atomic.Int64 // by region; durations, 0 until then
+	binding  atomic.Int64
+	bySecond []atomic.Int64 // all commits, whenever they were asked for
 }
 
 // resumed returns when the first region had a commit, and when the last did. first is 0 until all have.
@@ -70,6 +71,16 @@ func (o *outage) resumed() (first, last time.Duration) {
 		first, last = min(first, took), max(last, took)
 	}
 	return first, last
+}
+
+func (o *outage) noteCommit(p *pilot) {
+	since := time.Since(o.began)
+	if p.reported.After(o.began) {
+		o.commits[p.site].CompareAndSwap(0, int64(since))
+	}
+	if second := int(since / time.Second); second < len(o.bySecond) {
+		o.bySecond[second].Add(1)
+	}
 }
 
 func newFleet(ctx context.Context, o Options, g *grid, background *errgroup.Group) (f *fleet, err error) {
@@ -198,8 +209,8 @@ func (f *fleet) noteSettled(p *pilot) {
 		fallthrough
 	case p.report.Outcome == api.Outcome_OUTCOME_PIECE_DONE:
 		f.ended.Add(1)
-		if o := f.outage.Load(); o != nil && p.reported.After(o.began) {
-			o.commits[p.site].CompareAndSwap(0, int64(time.Since(o.began)))
+		if o := f.outage.Load(); o != nil {
+			o.noteCommit(p)
 		}
 	}
 	if p.job != nil {
