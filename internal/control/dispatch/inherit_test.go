@@ -8,7 +8,7 @@ import (
 )
 
 func TestANewLeaderTakesOverManyPilotsJobs(t *testing.T) {
-	g := start(t, &api.Settings{LeaseS: 3600})
+	g := start(t, &api.Settings{LeaseS: 120})
 	running := map[*pilot]*api.Binding{}
 	for i := range 20 {
 		g.submit(1)
