@@ -194,3 +194,29 @@ func TestARequestOutlastsAPassingFault(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatWasFetchedForOneTaskIsNotCopiedAndGoesFirst(t *testing.T) {
+	for tasks, kept := range map[int]bool{1: false, 2: true} {
+		g, files := idleRig(t), span(1, 25)
+		for range tasks {
+			task := g.submit(Task{User: "u"}, many(2, reading(files...))...)
+			for g.idleFor(600); len(g.running) > 0; {
+				g.finish(100)
+			}
+			g.CloseTask(task)
+			g.Ahead().Used(task, reading(files...).Inputs, 0)
+		}
+		home := g.state.Files[files[0]].Held[0].Cache.Name
+		if staged := g.idleFor(day); len(staged) > 0 != kept || g.ranks[home][files[0]] == ScannedOnce == kept {
+			t.Errorf("after %d tasks, idle links copied %v, and the rank is %v", tasks, staged, g.ranks[home][files[0]])
+		}
+	}
+}
+
+func TestWhatOneTaskReadIsNotFetchedAgainByDay(t *testing.T) {
+	g := idleRig(t)
+	g.readBefore(1, span(0, 24))
+	if staged := g.idleFor(day); len(staged) > 0 {
+		t.Errorf("ordered %v", staged)
+	}
+}

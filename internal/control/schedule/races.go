@@ -23,7 +23,7 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 	if g := s.state; g.Now >= s.races.checked+g.Config.Lease/reviewsPerLease {
 		s.races.checked = g.Now
 		s.races.racers = slices.DeleteFunc(s.races.racers, func(v *state.Run) bool {
-			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && s.steward.Wanted(v) {
+			if v.Racing() && v.Index > 0 && !v.Pilot.IsFresh && !v.Rescuing && s.steward.Wanted(v) {
 				all.Stops = append(all.Stops, v.Job.ID)
 				s.End(v.Job.ID, nil)
 			}
@@ -38,14 +38,16 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 		if v.Index == 0 {
 			continue
 		}
-		switch s.steward.Judge(v) {
+		switch remedy := s.steward.Judge(v); remedy {
 		case racing.Move:
 			v.Leaving, v.Movable, all.Moves = true, false, append(all.Moves, v.Job.ID)
-		case racing.Race:
-			v.RaceAfter = s.state.Now + racing.LeastGainLeases*s.state.Config.Lease
+		case racing.Race, racing.Rescue:
+			if v.RescueAfter = s.state.Now + racing.LeastGainLeases*s.state.Config.Lease; remedy == racing.Race {
+				v.RaceAfter = v.RescueAfter
+			}
 			spec, ok := rival(v.Job.ID)
 			if v.Unraceable = !ok; ok && s.runs[spec.ID] == nil {
-				all.Races = append(all.Races, s.race(v, spec)...)
+				all.Races = append(all.Races, s.race(v, spec, remedy)...)
 			}
 		case racing.None:
 		}
@@ -56,11 +58,15 @@ func (s *Scheduler) Remedies(rival func(AttemptID) (Job, bool)) (all Remedies) {
 }
 
 // race starts spec beside v, if there is a pilot for it.
-func (s *Scheduler) race(v *state.Run, spec Job) []Race {
+func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 	var p *state.Pilot
+	var leaving []*state.Run
 	j := s.boundJob(v.Job.Task.Task, spec, func(j *state.Job) {
 		j.Need.Time, j.Need.Life = max(j.Need.Time, s.state.Prospect(v).Again), s.matcher.LifeOfRacer(v.Job)
-		if p = s.steward.Host(v, j); p != nil {
+		if p = s.steward.Host(v, j); p == nil && remedy == racing.Rescue {
+			p, leaving = s.preempter.ForRacer(v, j)
+		}
+		if p != nil {
 			j.RanIn = p.Shape.Region
 			s.stager.Started(j, j.RanIn)
 		}
@@ -68,10 +74,16 @@ func (s *Scheduler) race(v *state.Run, spec Job) []Race {
 	if p == nil {
 		return nil
 	}
+	b := Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}
+	for _, other := range leaving {
+		b.Preempts = append(b.Preempts, other.Job.ID)
+		s.Release(other.Job.ID)
+	}
 	s.steward.Started(v, j, p)
 	s.start(j, p, s.state.Now)
 	s.races.pair(v, s.runs[j.ID])
-	return []Race{{Binding: Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Resources: j.Need.Resources}, Of: v.Job.ID}}
+	s.runs[j.ID].Rescuing = leaving != nil
+	return []Race{{Binding: b, Of: v.Job.ID}}
 }
 
 // pair records that the later of two runs races the other, if both are known.

@@ -114,3 +114,39 @@ func TestARacerDoesNotUseUpItsOwnersLimit(t *testing.T) {
 		t.Fatal(all)
 	}
 }
+
+func TestAJobThatCannotLeaveASlowMachineIsRacedInPlaceOfOneThatSaves(t *testing.T) {
+	g := newUneven(t, 6)
+	slow, others := g.fill(Job{})
+	for _, b := range others {
+		g.End(b.ID, nil)
+	}
+	g.submit(Task{User: "ada"}, many(30, Job{Estimate: 400, Saves: true})...)
+	savers := map[uint64]AttemptID{}
+	for _, b := range g.match() {
+		g.SetMovable(b.ID, 0)
+		savers[b.Pilot] = b.ID
+	}
+	races := g.remedies(120).Races
+	if len(races) != 1 || races[0].Of != slow.ID || len(races[0].Preempts) != 1 || races[0].Preempts[0] != savers[races[0].Pilot] {
+		t.Fatalf("with no idle slot: %v", races)
+	}
+	if again := g.remedies(60); len(again.Races)+len(again.Stops) > 0 {
+		t.Errorf("while other jobs wait: %v", again)
+	}
+	g.audit()
+}
+
+func TestJobsAreFearedToBeAsLongAsThoseOfTheirTaskThatStillRun(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})
+	g.submit(Task{User: "ada"}, many(30, Job{Estimate: 1000, Saves: true})...)
+	g.match()
+	g.finish(1000)
+	g.match()
+	g.Advance(3000)
+	g.Observe(g.running[0].ID, Usage{Computed: 3000})
+	if g.match(); g.state.Window[0].Urgency < 3000 {
+		t.Errorf("a waiting job is thought to need %g s at worst", g.state.Window[0].Urgency)
+	}
+}

@@ -32,9 +32,9 @@ type Scheduler struct {
 	runs     map[AttemptID]*state.Run
 	pinned   map[AttemptID]*state.Job // by Pin
 	supplies map[string]supply        // by factory
-	homing   []homing                 // in the order in which their waits end
-	bound    []Binding                // since the last Match
-	inputs   int                      // of the jobs in the window
+	homing   homings
+	bound    []Binding // since the last Match
+	inputs   int       // of the jobs in the window
 	sweep    sweep
 	races    races
 	stocks   Stocks

@@ -62,3 +62,20 @@ func BenchmarkOneUsersSmallTasks(b *testing.B) {
 		})
 	}
 }
+
+func TestALongTaskBehindADeepQueueIsSeenAndStartsInTime(t *testing.T) {
+	const cores, long = 40, 24
+	g := newRig(t, Config{Window: 640})
+	g.join(Machine{Resources: Resources{Cores: cores}, Region: "a"})
+	g.submit(Task{User: "u"}, many(4000, Job{Estimate: 100, Saves: true})...)
+	g.match()
+	task := g.submit(Task{User: "u"}, many(long, Job{Estimate: 20_000, Saves: true})...)
+	g.match()
+	for range cores {
+		g.finish(100)
+	}
+	started := slices.DeleteFunc(g.match(), func(b Binding) bool { return b.ID.Task != task })
+	if g.audit(); len(started) != long {
+		t.Errorf("%d of %d long jobs took the first slots that came free", len(started), long)
+	}
+}

@@ -116,6 +116,8 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.Group.Work += j.Work()
 		j.Weigh(1)
 		j.SetHome(home)
+	}
+	if j.InTask == 0 {
 		s.state.Rewindow(j.Task)
 	}
 	s.state.Forgive(j)

@@ -1,7 +1,6 @@
 package schedule
 
 import (
-	"cmp"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/forecast"
@@ -133,7 +132,7 @@ func (s *Scheduler) fill() (more bool) {
 		}
 		f, n := s.state.Feeds[0], uint32(chunk)
 		if full() {
-			if sample := f.Unseen() && len(s.state.Window) < limit+limit/8 && s.inputs < inputsPerJob*limit; !sample && !f.Pressing() {
+			if fits := float64(len(s.state.Window)-limit) < f.Overfills()*float64(limit) && s.inputs < inputsPerJob*limit; !fits && !f.Pressing() {
 				return false
 			}
 			n = state.FeedFloor
@@ -282,34 +281,4 @@ func (s *Scheduler) drop(j *state.Job) {
 	j.Feed.Inputs -= len(j.Inputs)
 	g.Requeue(j.Feed)
 	g.Rewindow(t)
-}
-
-// homing is a job's wait for a slot in the region that holds its checkpoint or its parts. After it those may follow the job over a link.
-type homing struct {
-	job   *state.Job
-	until float64
-}
-
-func (s *Scheduler) startHoming(j *state.Job) {
-	j.Homing = j.Resume != nil && j.Class.FitsIn(j.Resume)
-	if !j.Homing {
-		return
-	}
-	h := homing{j, s.state.Now + s.state.Config.Lease/60}
-	if j.Merge() || j.Share < 1 && s.state.Bulky(j) { // parts would have to cross the links
-		h.until += max(s.state.Config.Lease, s.state.Length) / 4
-	}
-	at, _ := slices.BinarySearchFunc(s.homing, h.until, func(o homing, until float64) int { return cmp.Or(cmp.Compare(o.until, until), -1) })
-	s.homing = slices.Insert(s.homing, at, h)
-}
-
-func (s *Scheduler) endHoming() {
-	for len(s.homing) > 0 && s.homing[0].until <= s.state.Now {
-		if j := s.homing[0].job; j.Homing {
-			j.Homing = false
-			s.matcher.Place(j)
-		}
-		s.homing[0] = homing{}
-		s.homing = s.homing[1:]
-	}
 }

@@ -78,12 +78,22 @@ func (p *Planner) visit(number uint64) {
 	for i := range pg.files {
 		id, r := number*pageFiles+uint64(i), &pg.files[i]
 		s.sum.count(r)
-		if heat, chance := r.forecast(s.last); heat > 0 {
+		if heat, chance := r.forecast(s.last); heat > 0 && !p.scanned(id, r) {
 			p.addToLot(id, r.size, heat, chance)
 		} else if f := p.grid.Files[id]; f != nil {
 			p.grid.Expect(f, false, nil)
 		}
 	}
+}
+
+// scanned reports whether all that speaks for a file is one task, for which it had to be fetched. Most of an archive is read that way and not again,
+// so it is neither completed nor copied, and goes before what the caches had already.
+func (p *Planner) scanned(id uint64, r *record) bool {
+	if r.reads > 1 || r.added+r.asked > 0 {
+		return false
+	}
+	f := p.grid.Files[id]
+	return f == nil || f.Scan.On || !f.Copied(nil)
 }
 
 func (p *Planner) addToLot(id uint64, size int64, heat, chance float64) {

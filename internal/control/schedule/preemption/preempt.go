@@ -107,6 +107,23 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 	return nil, nil
 }
 
+// ForRacer returns a good machine of v's region for j, which is to race v, and the runs that should give way. They have time to spare.
+func (p *Preempter) ForRacer(v *state.Run, j *state.Job) (host *state.Pilot, leaving []*state.Run) {
+	givesWay := func(o *state.Run) bool { return o.Rival == nil && p.yields(o, j) && o.Left < p.Remaining()/4 }
+	j.Class.AnyShape(v.Pilot.Shape.Region, func(sh *state.Shape) bool {
+		for _, host = range sh.Some(j.Serial) {
+			if p.Speeds.Speed(host) >= 1 && host.Reserved == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
+				if leaving = p.roomOn(host, j, givesWay); leaving != nil {
+					return true
+				}
+			}
+		}
+		host = nil
+		return false
+	})
+	return host, leaving
+}
+
 // yields reports whether fair share lets v give way to j.
 func (p *Preempter) yields(v *state.Run, j *state.Job) bool {
 	u := v.Job.Task.Owner

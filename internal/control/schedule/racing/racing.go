@@ -21,9 +21,10 @@ type Remedy int
 
 // The remedies. One with steps that it has not started gives those up first, which is the preempter's business.
 const (
-	None Remedy = iota
-	Move        // it saves, leaves, and is bound again
-	Race        // a second attempt starts beside it, from its last save
+	None   Remedy = iota
+	Move          // it saves, leaves, and is bound again
+	Race          // a second attempt starts beside it, from its last save
+	Rescue        // the same, in the slot of a run that saves and leaves
 )
 
 const (
@@ -53,7 +54,28 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	case races && s.hostFor(v, j, p, p.Again, false) != nil:
 		return Race
 	}
+	if races && s.Now >= v.RescueAfter && s.stranded(v) {
+		return Rescue
+	}
 	return None
+}
+
+// stranded reports whether v cannot leave a slow machine, on which it may end the night. Idle slots would come too late for it, so its racer may take one that is in use.
+func (s *Steward) stranded(v *state.Run) bool {
+	if v.Job.Saves || v.Job.Streamed != nil || !s.Slow(v.Pilot) || v.Job.Task.Owner.Capped {
+		return false
+	}
+	done, worst := s.worst(v)
+	left := worst / s.Speeds.Speed(v.Pilot)
+	return left > s.Weights.Straggler*s.Remaining() && s.pays(state.Prospect{Left: left}, done+worst+v.Stalled)
+}
+
+// worst returns how long an average machine would have needed for what v has done, and would need for the rest should it be one of its task's longest.
+func (s *Steward) worst(v *state.Run) (done, left float64) {
+	j := v.Job
+	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
+	done = j.Done + (s.Now-v.Started-v.Stalled)*s.Speeds.Speed(v.Pilot)
+	return done, s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, length, done)
 }
 
 // uncut reports whether v has steps left that could run side by side, and cannot give them up, since a relay started it.
@@ -64,9 +86,8 @@ func (s *Steward) mayEndTheNight(v *state.Run) bool {
 	if !s.Slow(v.Pilot) {
 		return false
 	}
-	j, speed := v.Job, s.Speeds.Speed(v.Pilot)
-	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
-	worst := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, length, j.Done+(s.Now-v.Started-v.Stalled)*speed)
+	speed := s.Speeds.Speed(v.Pilot)
+	_, worst := s.worst(v)
 	return worst/speed > s.Remaining() && s.movePays(v, state.Prospect{Left: worst / speed}, worst+v.Stalled)
 }
 
@@ -78,13 +99,13 @@ func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
 
 // Host returns the idle pilot on which j should race v, which runs the same steps, if there is one.
 func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
+	j.Need.Band = v.Job.Need.Band
 	if atRisk(v) {
 		if p := s.steadyHost(v, *j); p != nil {
 			return p
 		}
 	}
 	p := s.Prospect(v)
-	j.Need.Band = v.Job.Need.Band
 	return s.hostFor(v, j, p, p.Again, false)
 }
 

@@ -62,7 +62,7 @@ func DefaultWeights() Weights {
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Leave: 10, Long: 3, Claim: 1.5,
 		Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
-		Slow: 0.7, Straggler: 0.65, Sooner: 1.2,
+		Slow: 0.85, Straggler: 0.65, Sooner: 1.2,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
 	}
 }

@@ -23,7 +23,7 @@ func (p *Stager) Expect(f *state.File, expected bool, surplus []*state.Region) {
 // dispensable reports whether r should give up f before anything else, if no job waits for it.
 func dispensable(f *state.File, r *state.Region) bool {
 	if !f.Expected {
-		return f.Staged && f.Reads == 1
+		return f.Staged && f.Reads == 1 || f.Scan.Done()
 	}
 	return slices.ContainsFunc(f.Held, func(h state.Holding) bool { return h.Cache.Region == r && h.Surplus })
 }

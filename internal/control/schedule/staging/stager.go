@@ -56,6 +56,7 @@ func (p *Stager) Started(j *state.Job, r *state.Region) {
 	}
 	for _, in := range j.Inputs {
 		in.File.Reads = min(in.File.Reads+1, 2)
+		in.File.Scan.Read(j.Task)
 	}
 	p.Pin(j, r)
 }

@@ -17,6 +17,7 @@ func (p *Stager) order(f *state.File, want state.Want, r *state.Region, from *st
 	}
 	t.Bytes = max(held.Lack(f, nil)-t.Goal.Lack(f, nil), 1)
 	t.Left = t.Bytes
+	f.Scan.On = f.Scan.On || !f.Staged && len(f.Held) == 0 && f.Stored == nil
 	st := f.Stake(r)
 	st.Transfer, f.Staged = t, true
 	st.Feed(-st.Fed)

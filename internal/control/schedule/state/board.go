@@ -45,8 +45,9 @@ type lane struct {
 
 // A post is a job in a lane.
 type post struct {
-	rank float64
-	Job  *Job
+	rank   float64
+	serial uint64 // the job's
+	Job    *Job
 }
 
 // A spot is where a job stands in one region.
@@ -63,7 +64,7 @@ type Spot struct {
 
 // Before orders posts by rank, and then by arrival.
 func (p post) Before(q post) bool {
-	return p.rank < q.rank || p.rank == q.rank && p.Job.Serial < q.Job.Serial
+	return p.rank < q.rank || p.rank == q.rank && p.serial < q.serial
 }
 
 // Add posts j, which must not be posted in the board's region.
@@ -82,7 +83,7 @@ func (b *board) Add(j *Job, region int, rank float64) {
 	}
 	l := st.Lanes[at]
 	j.Spots[region].Lane = l
-	l.Posts = append(l.Posts, post{rank, j})
+	l.Posts = append(l.Posts, post{rank, j.Serial, j})
 	l.fix(len(l.Posts) - 1)
 	if least := l.least.Least(j.Need); least != l.least {
 		l.least = least

@@ -62,8 +62,16 @@ func (s *Grid) coarse(memory int64) int64 {
 	return rounded
 }
 
-// Unseen reports whether f's next task has too few jobs in the window to be judged by.
-func (f *feed) Unseen() bool { return f.backlogs[0].depth == 0 }
+// Overfills is the part by which f's next task may pass the window's limit.
+func (f *feed) Overfills() float64 {
+	switch f.backlogs[0].depth {
+	case unseenDepth:
+		return 0.25
+	case longDepth:
+		return 0.125
+	}
+	return 0
+}
 
 // Pressing reports whether f has jobs that must enter the window even if it is full.
 func (f *feed) Pressing() bool { return f.Presses(f.backlogs[0].task) }
@@ -111,8 +119,8 @@ func (h feedHeap) Less(a, b int) bool {
 	if p, q := h[a].Pressing(), h[b].Pressing(); p != q {
 		return p
 	}
-	if p, q := h[a].Unseen(), h[b].Unseen(); p != q {
-		return p
+	if p, q := h[a].Overfills(), h[b].Overfills(); p != q {
+		return p > q
 	}
 	return h[a].Windowed < h[b].Windowed
 }

@@ -32,8 +32,24 @@ type File struct {
 	Reads                     uint8 // jobs that have started on it, up to two
 	Expected                  bool  // it is likely to be read, whether or not a job waits for it
 	Staged                    bool
+	Scan                      Scan
 	Active, Hurried, Unranked bool
 }
+
+// A Scan follows a file that no cache had until a task needed it, for as long as no other task reads it. The zero value is that of any other file.
+type Scan struct {
+	On   bool
+	task uint32 // 1 more than its id, once a job has started
+}
+
+// Read takes a task that starts a job on the file.
+func (s *Scan) Read(t *Task) {
+	id := uint32(t.ID + 1)
+	s.On, s.task = s.On && (s.task == 0 || s.task == id), id
+}
+
+// Done reports whether the file was fetched for the only task that has read it.
+func (s Scan) Done() bool { return s.On && s.task != 0 }
 
 // A holding is what one cache has of a file.
 type Holding struct {

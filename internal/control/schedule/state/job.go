@@ -193,11 +193,13 @@ type Run struct {
 	Released bool // its cores and memory are free again
 	runFlows
 
-	Leaving    bool    // it has been asked to move to a faster machine
-	RaceAfter  float64 // when a racer may be sought for it again
-	Unraceable bool    // the queue allowed none, when it was last asked
-	Exposed    bool    // it is listed among the runs that need one on a steady machine
-	Rival      *Run    // that runs the same steps
+	Leaving     bool    // it has been asked to move to a faster machine
+	RaceAfter   float64 // when a racer may be sought for it again
+	RescueAfter float64 // and one that displaces other runs
+	Unraceable  bool    // the queue allowed none, when it was last asked
+	Exposed     bool    // it is listed among the runs that need one on a steady machine
+	Rescuing    bool    // it took another run's slot to race, and keeps that
+	Rival       *Run    // that runs the same steps
 	Progress
 }
 

@@ -19,7 +19,7 @@ type backlog struct {
 	spans  []Span // in the order of their arrival
 	jobs   int
 	each   float64 // the core-seconds that one is expected to take
-	depth  int     // how many times FeedFloor of its task's jobs are in the window; -1 if the task is small
+	depth  int
 	serial uint64
 	pos    int // in its feed
 }
@@ -49,11 +49,23 @@ func (h *backlogs) Pop() any {
 	return nil
 }
 
-func (t *Task) depth() int {
-	if t.Small() {
-		return -1
+// The depths of tasks that are read first. That of any other grows with its jobs in the window.
+const (
+	smallDepth  = iota
+	unseenDepth // too few are there to judge it by
+	longDepth   // they must soon start
+)
+
+func (s *Grid) depth(t *Task) int {
+	switch {
+	case t.Small():
+		return smallDepth
+	case len(t.Waiting) < FeedFloor:
+		return unseenDepth
+	case s.Pressure(t.Waiting[0]) > s.Weights.Critical/2:
+		return longDepth
 	}
-	return len(t.Waiting) / FeedFloor
+	return longDepth + len(t.Waiting)/FeedFloor
 }
 
 // Postpone leaves jobs outside the window until f's turn comes.
@@ -62,7 +74,7 @@ func (s *Grid) Postpone(f *feed, sp Span) {
 	at := slices.IndexFunc(t.backlogs, func(b *backlog) bool { return b.feed == f })
 	if at < 0 {
 		s.Serial++
-		at, t.backlogs = len(t.backlogs), append(t.backlogs, &backlog{task: t, feed: f, each: s.Length, depth: t.depth(), serial: s.Serial})
+		at, t.backlogs = len(t.backlogs), append(t.backlogs, &backlog{task: t, feed: f, each: s.Length, depth: s.depth(t), serial: s.Serial})
 		heap.Push(&f.backlogs, t.backlogs[at])
 	}
 	b := t.backlogs[at]
@@ -101,7 +113,7 @@ func (s *Grid) Rewindow(t *Task) {
 		if len(t.Waiting) > 0 {
 			each = float64(t.Waiting[0].Whole) * float64(b.feed.Class.Slot.Cores)
 		}
-		if depth := t.depth(); depth != b.depth || each != b.each {
+		if depth := s.depth(t); depth != b.depth || each != b.each {
 			b.depth = depth
 			heap.Fix(&b.feed.backlogs, b.pos)
 			s.resize(b, 0, each)

@@ -246,3 +246,10 @@ func (s *Grid) HasBetter(j *Job, r *Region) bool {
 		})
 	})
 }
+
+// Some returns a few of a shape's pilots, which vary with the seed.
+func (sh *Shape) Some(seed uint64) []*Pilot {
+	const few = 16
+	first := int(seed % uint64(max(len(sh.members)-few, 0)+1))
+	return sh.members[first:min(first+few, len(sh.members))]
+}
