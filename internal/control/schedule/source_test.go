@@ -162,3 +162,18 @@ func TestMirrorsHaveACapOnlyIfEachHas(t *testing.T) {
 		g.expectOrders("a", want)
 	}
 }
+
+func TestACappedOriginSendsWhatARegionFailsTo(t *testing.T) {
+	g := newRig(t, Config{Links: map[string]float64{"a": gib, "b": gib}, Egress: map[string]float64{"": gib}})
+	g.hold("a", 1)
+	g.hold("b")
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "b"})
+	g.submit(Task{User: "u"}, reading(1))
+	var from []string
+	for _, st := range g.idleFor(60, 1)["b"] {
+		from = append(from, st.From)
+	}
+	if !slices.Equal(from, []string{"a", ""}) {
+		t.Errorf("ordered it from %q", from)
+	}
+}

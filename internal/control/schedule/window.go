@@ -132,6 +132,8 @@ func (s *Scheduler) fill() (more bool) {
 		}
 		f, n := s.state.Feeds[0], uint32(chunk)
 		if full() {
+			s.state.Brim()
+			f = s.state.Feeds[0]
 			if fits := float64(len(s.state.Window)-limit) < f.Overfills()*float64(limit) && s.inputs < inputsPerJob*limit; !fits && !f.Pressing() {
 				return false
 			}

@@ -86,6 +86,7 @@ const leastSpare = 0.4
 
 // supplier returns the source that should send f to r fastest now, or nil if none has room for a file of that value.
 // An origin with a cap comes last, since only it has the first copies. One with none is preferred, since a region's way out also carries its outputs.
+// A region that has lately failed to send comes after either, since its way out may be full of what the leader does not know.
 func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value float64) (best *state.Source) {
 	var most float64
 	consider := func(o *state.Source, preference float64) {
@@ -102,8 +103,13 @@ func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value
 		if h.Meets(want) && h.Cache.Region != r {
 			o := p.wayOut(h.Cache.Region)
 			if p.egress(o) > leastSpare*o.Region.Top() || givesUpOn(r, origin) || f.Evicted(r) != 0 && !p.thrifty(r) {
-				others = others || !givesUpOn(r, o) && (f.Evicted(r) != 0 || p.egress(o) > r.Top()/3)
-				consider(o, 1)
+				shunned := p.Now < r.Path(o).ShunUntil
+				others = others || !givesUpOn(r, o) && (f.Evicted(r) != 0 || p.egress(o) > r.Top()/3 && !shunned)
+				if shunned {
+					consider(o, 1e-4)
+				} else {
+					consider(o, 1)
+				}
 			}
 		}
 	}
@@ -145,13 +151,13 @@ func orderedFrom(r *state.Region, o *state.Source) float64 {
 	return float64(r.Paths[o.Index].Ordered)
 }
 
-// copyable reports whether another region would now send what t is for.
-func (p *Stager) copyable(t *state.Transfer) bool {
+// replaceable reports whether another source would now send what t is for.
+func (p *Stager) replaceable(t *state.Transfer) bool {
 	if !t.File.Copied(t.Want) {
 		return false
 	}
 	o := p.supplier(t.File, t.Want, t.Region, t.Region.Marginal)
-	return o != nil && o.Region != nil
+	return o != nil && o != t.From
 }
 
 const (

@@ -79,6 +79,7 @@ func (p *Stager) progress(t *state.Transfer, before, now state.Blocks) {
 	r.Ordered, t.Cache.Ordered = r.Ordered+left-t.Left, t.Cache.Ordered+left-t.Left
 	r.Path(t.From).Ordered += left - t.Left
 	t.Left, t.Moved = left, p.Now
+	r.Path(t.From).ShunUntil = 0
 	r.Path(t.From).Sent += float64(max(landed, 0))
 	switch {
 	case filled:
@@ -106,7 +107,7 @@ func (p *Stager) withdraw(t *state.Transfer) {
 }
 
 // watch lets a link go on past orders that do not move, as when their origin is down or still hashing.
-// Much later such an order is withdrawn, so that another region or another try may have the file; at once, if a region could send it.
+// Much later such an order is withdrawn, so that another region or another try may have the file; at once, if another source could send it.
 func (p *Stager) watch(r *state.Region) {
 	patience := func(t *state.Transfer) float64 {
 		return 3*p.lookahead(r) + float64(r.Backlog()+t.File.Size/32)/r.Top()
@@ -123,6 +124,7 @@ func (p *Stager) watch(r *state.Region) {
 			i--
 		} else if p.Now-newest > patience(t) {
 			p.setState(t, true, nil)
+			r.Path(t.From).ShunUntil = p.Now + 10*max(p.Config.Lease, patience(t))
 			i--
 		}
 	}
@@ -131,7 +133,7 @@ func (p *Stager) watch(r *state.Region) {
 	}
 	r.WatchAt = p.Now + p.lookahead(r)/4
 	for _, t := range slices.Clone(r.Stalled) {
-		if unwanted(t) || t.Delayed == nil && p.Now-t.Moved > 10*max(p.Config.Lease, patience(t)) || t.From.Region == nil && p.copyable(t) {
+		if unwanted(t) || t.Delayed == nil && p.Now-t.Moved > 10*max(p.Config.Lease, patience(t)) || p.replaceable(t) {
 			p.withdraw(t)
 		}
 	}

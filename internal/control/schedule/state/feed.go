@@ -9,15 +9,16 @@ import (
 
 // A feed is one user's jobs of one class and priority. Those outside the window cost only their spans.
 type feed struct {
-	User     *User
-	Class    *Class
-	backlogs backlogs
-	work     float64 // of those
-	counted  float64 // in Grid.outside
-	runnable bool    // it is counted in Grid.runnable
-	Windowed int
-	Inputs   int // of those in the window
-	pos      int // in Grid.Feeds, or -1
+	User      *User
+	Class     *Class
+	backlogs  backlogs
+	work      unread // of those
+	counted   unread // in Grid.outside
+	runnable  bool   // it is counted in Grid.runnable
+	Windowed  int
+	overfills float64 // as it counts in Grid.Feeds
+	Inputs    int     // of those in the window
+	pos       int     // in Grid.Feeds, or -1
 }
 
 type feedKey struct {
@@ -84,16 +85,19 @@ func (f *feed) Presses(t *Task) bool {
 // Requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
 func (s *Grid) Requeue(f *feed) {
 	open := len(f.backlogs) > 0 && len(f.Class.Shapes) > 0
-	s.outside -= f.counted
-	f.counted = 0
+	s.outside.add(-1, f.counted)
+	f.counted = unread{}
 	if open {
 		f.counted = f.work
 	}
-	s.outside += f.counted
+	s.outside.add(1, f.counted)
 	if runnable := len(f.Class.Shapes) > 0 && (open || f.Windowed > 0); runnable && !f.runnable {
 		s.runnable, f.runnable = s.runnable+1, true
 	} else if !runnable && f.runnable {
 		s.runnable, f.runnable = s.runnable-1, false
+	}
+	if f.overfills = 0; open && s.brimming {
+		f.overfills = f.Overfills()
 	}
 	switch {
 	case open && f.pos < 0:
@@ -103,8 +107,20 @@ func (s *Grid) Requeue(f *feed) {
 	case f.pos >= 0:
 		heap.Remove(&s.Feeds, f.pos)
 	}
-	if len(s.Feeds) == 0 { // but for rounding it is so already
-		s.outside = 0
+	if len(s.Feeds) == 0 {
+		s.outside, s.brimming = unread{}, false
+	}
+}
+
+// Brim takes word that the window is full. Until all feeds have been read, those that may overfill it then come first.
+// They do not while it has room, or free slots would go to the users with most tasks.
+func (s *Grid) Brim() {
+	if !s.brimming {
+		s.brimming = true
+		for _, f := range s.Feeds {
+			f.overfills = f.Overfills()
+		}
+		heap.Init(&s.Feeds)
 	}
 }
 
@@ -119,7 +135,7 @@ func (h feedHeap) Less(a, b int) bool {
 	if p, q := h[a].Pressing(), h[b].Pressing(); p != q {
 		return p
 	}
-	if p, q := h[a].Overfills(), h[b].Overfills(); p != q {
+	if p, q := h[a].overfills, h[b].overfills; p != q {
 		return p > q
 	}
 	return h[a].Windowed < h[b].Windowed

@@ -33,7 +33,8 @@ type Grid struct {
 
 	Window   []*Job   // the waiting jobs that are planned for, in no particular but a repeatable order
 	Feeds    feedHeap // feeds that have jobs outside the window and fit some pilot
-	outside  float64  // core-seconds in those feeds
+	outside  unread   // in those feeds
+	brimming bool     // see Brim
 	runnable int      // feeds that fit some pilot, and have jobs in the window or outside
 
 	Pilots  map[uint64]*Pilot
@@ -83,7 +84,7 @@ func (s *Grid) Planned() bool { return s.Config.Policy == spec.Planned }
 
 // Remaining is how long all the work that waits or runs will take.
 func (s *Grid) Remaining() float64 {
-	return s.Plan.Horizon + s.outside/s.Capacity + s.Length/100
+	return s.Plan.Horizon + s.outside.total(s.Length)/s.Capacity + s.Length/100
 }
 
 // Overdue is the wait after which a job's data is fetched whatever it is worth.

@@ -49,6 +49,7 @@ type Source struct {
 // A path is one source, as one link sees it.
 type Path struct {
 	Sent, Asked float64 // bytes, lately
+	ShunUntil   float64 // an order has been stuck, and nothing has come since
 	Stuck       int     // transfers
 	Ordered     int64   // bytes still to come, of the transfers that are moving
 	Candidates  Candidates

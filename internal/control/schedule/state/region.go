@@ -127,7 +127,7 @@ type Pool struct {
 func (p *Pool) Add(s *Grid, r *Region) {
 	p.cores, p.Free, p.Idle = p.cores+float64(r.Cores), p.Free+float64(r.Cores-r.Busy), p.Idle+float64(r.Idle())
 	p.Waiting, p.running = p.Waiting+max(r.Work, 0)+s.Plan.Regions[r.Index].Incoming, p.running+max(r.running, 0)
-	p.Waiting += s.outside * r.Capacity() / s.Capacity
+	p.Waiting += s.outside.total(s.Length) * r.Capacity() / s.Capacity
 }
 
 // Finish is when the pool would be done if all its work could be spread evenly.

@@ -18,10 +18,26 @@ type backlog struct {
 	feed   *feed
 	spans  []Span // in the order of their arrival
 	jobs   int
-	each   float64 // the core-seconds that one is expected to take
+	each   float64 // the core-seconds that one is expected to take; 0 is unknown
 	depth  int
 	serial uint64
 	pos    int // in its feed
+}
+
+// unread is the work of jobs outside the window: core-seconds, and jobs of whose tasks none has been seen.
+type unread struct{ seconds, jobs float64 }
+
+func (u *unread) add(sign float64, o unread) {
+	u.seconds, u.jobs = u.seconds+sign*o.seconds, u.jobs+sign*o.jobs
+}
+
+func (u unread) total(typical float64) float64 { return max(u.seconds, 0) + u.jobs*typical }
+
+func (b *backlog) work() unread {
+	if b.each == 0 {
+		return unread{jobs: float64(b.jobs)}
+	}
+	return unread{seconds: float64(b.jobs) * b.each}
 }
 
 // backlogs are a feed's, in a heap. Small tasks come first, and then those with least in the window. So the planner sees
@@ -74,7 +90,7 @@ func (s *Grid) Postpone(f *feed, sp Span) {
 	at := slices.IndexFunc(t.backlogs, func(b *backlog) bool { return b.feed == f })
 	if at < 0 {
 		s.Serial++
-		at, t.backlogs = len(t.backlogs), append(t.backlogs, &backlog{task: t, feed: f, each: s.Length, depth: s.depth(t), serial: s.Serial})
+		at, t.backlogs = len(t.backlogs), append(t.backlogs, &backlog{task: t, feed: f, depth: s.depth(t), serial: s.Serial})
 		heap.Push(&f.backlogs, t.backlogs[at])
 	}
 	b := t.backlogs[at]
@@ -124,8 +140,9 @@ func (s *Grid) Rewindow(t *Task) {
 // resize counts so many more jobs in b, and drops it if it has no spans left.
 func (s *Grid) resize(b *backlog, more int, each float64) {
 	f, t := b.feed, b.task
-	f.work += float64(b.jobs+more)*each - float64(b.jobs)*b.each
+	f.work.add(-1, b.work())
 	b.jobs, b.each, t.Outside = b.jobs+more, each, t.Outside+more
+	f.work.add(1, b.work())
 	if len(b.spans) == 0 {
 		heap.Remove(&f.backlogs, b.pos)
 		t.backlogs = Without(t.backlogs, b)
