@@ -150,3 +150,24 @@ func TestJobsAreFearedToBeAsLongAsThoseOfTheirTaskThatStillRun(t *testing.T) {
 		t.Errorf("a waiting job is thought to need %g s at worst", g.state.Window[0].Urgency)
 	}
 }
+
+func TestAJobFarBehindItsPeersIsRacedThoughItsMachineIsNotKnownToBeSlow(t *testing.T) {
+	g := uneven{rig: newRig(t, Config{})}
+	for range 24 {
+		g.join(Machine{Region: "r", Resources: Resources{Cores: 1}})
+	}
+	g.submit(Task{User: "ada"}, many(24, Job{Estimate: 3600})...)
+	g.match()
+	g.Advance(3600)
+	for range 23 {
+		g.finish(3600)
+	}
+	g.Advance(3 * 3600)
+	g.submit(Task{User: "ada"}, many(400, Job{Estimate: 400, Saves: true})...)
+	for _, b := range g.match() {
+		g.SetMovable(b.ID, 0)
+	}
+	if races := g.remedies(120).Races; len(races) != 1 || races[0].Of != g.running[0].ID {
+		t.Errorf("races: %v", races)
+	}
+}

@@ -2,6 +2,8 @@
 package racing
 
 import (
+	"math"
+
 	"example.org/tess/internal/control/schedule/matching"
 	"example.org/tess/internal/control/schedule/state"
 )
@@ -62,12 +64,25 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 
 // stranded reports whether v cannot leave a slow machine, on which it may end the night. Idle slots would come too late for it, so its racer may take one that is in use.
 func (s *Steward) stranded(v *state.Run) bool {
-	if v.Job.Saves || v.Job.Streamed != nil || !s.Slow(v.Pilot) || v.Job.Task.Owner.Capped {
+	if v.Job.Saves || v.Job.Streamed != nil || v.Job.Task.Owner.Capped {
+		return false
+	} else if s.farBehind(v) {
+		return true
+	} else if !s.Slow(v.Pilot) {
 		return false
 	}
 	done, worst := s.worst(v)
 	left := worst / s.Speeds.Speed(v.Pilot)
 	return left > s.Weights.Straggler*s.Remaining() && s.pays(state.Prospect{Left: left}, done+worst+v.Stalled)
+}
+
+// farBehind reports whether v has run for far longer than its task's finished jobs, and for much of the time that is left.
+// Its machine may not have shown its speed, if all of its jobs are long.
+func (s *Steward) farBehind(v *state.Run) bool {
+	const peers = 16
+	times, computed := &v.Job.Task.RunTimes, s.Now-v.Started-v.Stalled
+	return times.Finished >= peers && computed > max(s.Weights.Straggler*s.Remaining(), 2*LeastGainLeases*s.Config.Lease) &&
+		computed > s.Forecast.Length(times, v.Job.Features)*max(2, math.Exp(3*math.Sqrt(s.Forecast.Variance(times))))
 }
 
 // worst returns how long an average machine would have needed for what v has done, and would need for the rest should it be one of its task's longest.
