@@ -202,18 +202,36 @@ func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, has
 		return nil, fmt.Errorf("%w: %w", parcel.ErrLocal, err)
 	}
 	defer root.Close()
+	var short bool // the server has sent all that it has
 	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
 		return openResuming(offset, func(from int64, breaks int) (io.ReadCloser, error) {
 			req.Method, req.From = http.MethodGet, from
-			return via.Call(ctx, req, patience<<min(breaks, 2))
+			body, err := via.Call(ctx, req, patience<<min(breaks, 2))
+			short = liveness.Status(err) == http.StatusRequestedRangeNotSatisfiable
+			return endWatcher{body, &short}, err
 		})
 	}}
 	defer stream.Close()
 	m, err := parcel.ReadManifest(stream, hash)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = m.Unpack(root, m.Files, stream.From)
 	}
-	return m, m.Unpack(root, m.Files, stream.From)
+	if short && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || liveness.Status(err) != 0) {
+		err = fmt.Errorf("the copy ends early, as after a power cut: %w", parcel.ErrCorrupt)
+	}
+	return m, err
+}
+
+// endWatcher notes that an answer came to its proper end, which one that broke on the way does not.
+type endWatcher struct {
+	io.ReadCloser
+	ended *bool
+}
+
+func (w endWatcher) Read(p []byte) (int, error) {
+	n, err := w.ReadCloser.Read(p)
+	*w.ended = err == io.EOF //nolint:errorlint // A wrapped one is a connection's end.
+	return n, err
 }
 
 func empty(dir string) error {
