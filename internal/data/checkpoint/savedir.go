@@ -58,7 +58,8 @@ type saved struct {
 }
 
 // saveDir keeps each checkpoint in a file that is named for it, and gets that name only once whole.
-// After a power cut such a file may still be torn, which its loader finds out, and prove before it counts as a copy.
+// It is synced first, since the save before it is then deleted, and a region's caches may all lose power together.
+// A part, or an earlier release's save, may be torn after a power cut, which its loader finds out, and prove before it counts as a copy.
 type saveDir struct {
 	dir   string
 	limit int64
@@ -67,6 +68,7 @@ type saveDir struct {
 	spare func() int64
 	// keepsLast keeps a job's last save from giving way before it has been handed over.
 	keepsLast bool
+	unsynced  bool        // for parts, which replace nothing
 	crowded   atomic.Bool // a save has been refused for want of room
 
 	mu      sync.Mutex
@@ -156,7 +158,10 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 		return err
 	}
 	out := bufio.NewWriterSize(f, int(min(m.Size, 256<<10)))
-	if err = errors.Join(m.Copy(out, r), out.Flush(), f.Close()); err == nil {
+	if err = errors.Join(m.Copy(out, r), out.Flush()); err == nil && !v.unsynced {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
 		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, reserved: m.Size, at: time.Now()})
 	}
 	if err != nil {

@@ -56,6 +56,7 @@ func WithParts(limit int64) int64 { return limit + limit/2 }
 // newService keeps at most limit bytes of saves in dir, and half as many of parts beside it. It also serves the saves in others.
 func newService(n *node.Node, role api.Role, dir string, limit int64, room Room, others ...*saveDir) *service {
 	s := &service{node: n, role: role, began: time.Now(), incarnation: rand.Text(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+"-parts", WithParts(limit)-limit, room), offsite: func(job) {}, opened: make(chan struct{})}
+	s.parts.unsynced = true
 	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
