@@ -1,6 +1,9 @@
 package schedule
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // uneven is a grid of one-core machines, of which the first has run jobs at a third of the others' speed.
 type uneven struct {
@@ -153,12 +156,13 @@ func TestJobsAreFearedToBeAsLongAsThoseOfTheirTaskThatStillRun(t *testing.T) {
 
 func TestAJobFarBehindItsPeersIsRacedThoughItsMachineIsNotKnownToBeSlow(t *testing.T) {
 	g := uneven{rig: newRig(t, Config{})}
-	for range 24 {
-		g.join(Machine{Region: "r", Resources: Resources{Cores: 1}})
+	for range 2 {
+		g.join(Machine{Region: "r", Resources: Resources{Cores: 12}})
 	}
 	g.submit(Task{User: "ada"}, many(24, Job{Estimate: 3600})...)
 	g.match()
 	g.Advance(3600)
+	slices.Reverse(g.running)
 	for range 23 {
 		g.finish(3600)
 	}
@@ -167,7 +171,7 @@ func TestAJobFarBehindItsPeersIsRacedThoughItsMachineIsNotKnownToBeSlow(t *testi
 	for _, b := range g.match() {
 		g.SetMovable(b.ID, 0)
 	}
-	if races := g.remedies(120).Races; len(races) != 1 || races[0].Of != g.running[0].ID {
+	if races := g.remedies(120).Races; len(races) != 1 || races[0].Of != g.running[0].ID || races[0].Pilot == g.running[0].Pilot {
 		t.Errorf("races: %v", races)
 	}
 }

@@ -112,7 +112,8 @@ func (p *Preempter) ForRacer(v *state.Run, j *state.Job) (host *state.Pilot, lea
 	givesWay := func(o *state.Run) bool { return o.Rival == nil && p.yields(o, j) && o.Left < p.Remaining()/4 }
 	j.Class.AnyShape(v.Pilot.Shape.Region, func(sh *state.Shape) bool {
 		for _, host = range sh.Some(j.Serial) {
-			if p.Speeds.Speed(host) > 0.98 && host.Reserved == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
+			better := p.Speeds.Speed(host) > 0.98 && host.Machine.Host != v.Pilot.Machine.Host
+			if better && host.Reserved == nil && (host.Only == nil || host.Only == j.Task.Owner) && !p.Avoids(j, host) {
 				if leaving = p.roomOn(host, j, givesWay); leaving != nil {
 					return true
 				}
