@@ -52,6 +52,24 @@ The second row had several forms. These are on 18 seeds of `night`, with the fir
 The last two are within the noise, and their last 16 jobs end at the same time. The last was chosen because jobs that are alike keep fair share and their sandboxes. On `equal-users` the four users stay 1.08 apart, against 1.09.
 Exempting lagging users had looked harmless. But beside the heaviest user, the next heaviest always lag.
 
+## On fresh seeds
+
+Seeds 18101 to 18116, run once. Each cell has `c25c5c1c`, and then `22ab6833`, which also has other work on the scheduler's speed and on copying by day.
+
+| | Finish | Small tasks' extra wait at p99, s | Medium tasks over fair share: median | At p90 | Link bytes over bytes read, % |
+|---|---|---|---|---|---|
+| `night --divisible 0.7` | 1.235 (1.46), 1.185 (1.37) | 10.4, 10.5 | 1.32, 1.37 | 4.4, 5.1 | 2.43, 2.25 |
+| `night` | 1.315 (1.58), 1.253 (1.51) | 5.8, 6.2 | 1.14, 1.23 | 2.9, 3.0 | 2.56, 2.35 |
+| `stampede --divisible 0.7` | 1.268 (1.40), 1.221 (1.38) | 11.4, 10.9 | 1.58, 1.59 | 6.5, 8.0 | 2.55, 2.47 |
+| `reclaim-wave` | 1.288 (1.57), 1.252 (1.44) | 6.9, 6.9 | 1.18, 1.23 | 3.0, 3.1 | 2.59, 2.47 |
+| `heavy-night` | 1.355 (1.56), 1.333 (1.49) | 26.8, 26.5 | 3.91, 4.01 | 20.6, 20.6 | 13.4, 13.3 |
+| Third night with factories: `night --divisible 0.7` | 1.124 (1.38), 1.113 (1.22) | 10.3, 10.2 | 1.40, 1.43 | 4.4, 4.2 | 3.89, 3.84 |
+| The same, `night` | 1.164 (1.39), 1.154 (1.28) | 4.6, 4.1 | 1.29, 1.33 | 3.0, 3.1 | 3.94, 3.90 |
+| The same, `stampede --divisible 0.7` | 1.135 (1.26), 1.119 (1.20) | 10.6, 10.3 | 1.45, 1.46 | 4.4, 5.1 | 4.98, 4.96 |
+
+**Medium tasks pay for the shorter night.** Their median rose in every row, by 0.01 to 0.09, which is more than the trial seeds had shown. Large tasks' moved by -0.07 to +0.02.
+The weight `Claim` sets that trade. None of this was replayed on real processes, or run at full size.
+
 ## What did not help
 
 Two factorial trials, of 169 and 201 pairs of nights over the four scenarios, drew 20 and 17 switches at random, [as before](planner-trials.md#the-method). Their standard error was 0.005.
@@ -65,6 +83,7 @@ Two factorial trials, of 169 and 201 pairs of nights over the four scenarios, dr
 | `Finishing` of 7 or 0; `LinkShare` of 0.8 or 0.22 | +0.019, +0.004; +0.010, -0.004 |
 | `Hunger`, `Stiffness`, `Critical`, `Late`, `Misses`, `Shortest` | Within the noise |
 | Putting off interrupted jobs that are ready nowhere else | -0.012 and -0.006. Not kept: a reclaimed job would wait hours on a save that is not durable. |
+| `Long` of 1.5 in place of 3 | +0.012. The trials of the last kept rule used 4.5, which was never tried alone, so 3 stays. |
 | Preempting sooner (`Preempt` 0.85) | -0.009. Not kept: small tasks waited 0.3 s longer, and at 0.9 `night` made 8% more bindings. |
 
 ## Medium tasks on the heavy night
