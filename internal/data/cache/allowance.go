@@ -32,7 +32,8 @@ type allowance struct {
 }
 
 // earn takes all that the cache has received, the rate of its fetches, and its share of the link's cap. Either rate is 0 if unknown.
-func (a *allowance) earn(now time.Time, received int64, rate, share float64) {
+// It returns what the cache has lately received in a second.
+func (a *allowance) earn(now time.Time, received int64, rate, share float64) (use float64) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	took, fetched := now.Sub(cmp.Or(a.at, now)).Seconds(), float64(received-a.received)
@@ -40,6 +41,7 @@ func (a *allowance) earn(now time.Time, received int64, rate, share float64) {
 	a.at, a.received, a.bytes = now, received, min(a.bytes+fetched/vainPerFetched+rate*took/vainPerIdle, mostSaved)
 	a.use = a.use*math.Exp(-took/lately.Seconds()) + fetched/lately.Seconds()
 	a.full = share > 0 && a.use > share/2
+	return a.use
 }
 
 // spend takes the bytes of samples that showed nothing.

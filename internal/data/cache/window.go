@@ -33,6 +33,11 @@ const (
 	// A server that has not replied for routeMemory of its round trips no longer widens the window:
 	// one file from a distant region would otherwise leave a long queue on the link for good.
 	routeMemory = 32
+	// A route may lengthen, and requests may queue behind outputs on the way out. So the window is at least what the
+	// cache's share of a cap needs at the delay that replies now have, up to maxDelay, which bounds the queue on a link below its cap.
+	maxDelay = 500 * time.Millisecond
+	// The delay rises by this part of each longer one, and falls at once.
+	delayRise = 8
 )
 
 // link decides when each fetch from outside the region may start. It keeps just enough in
@@ -48,6 +53,8 @@ type link struct {
 	roundTrip       time.Duration    // the longest of the routes in use
 	rate            float64          // bytes a second, lately
 	gain            float64
+	aim             float64 // bytes a second; see maxDelay
+	delay           time.Duration
 	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
 	leastDelay  time.Duration
 	sampleStart time.Time
@@ -96,7 +103,14 @@ func newLink() *link {
 }
 
 func (l *link) window() int64 {
-	return int64(min(max(l.gain*l.rate*(l.roundTrip+windowSlack).Seconds(), minWindow), maxWindow))
+	return int64(min(max(l.gain*l.rate*(l.roundTrip+windowSlack).Seconds(), l.aim*l.delay.Seconds(), minWindow), maxWindow))
+}
+
+// setAim takes the cache's share of the cap, and what it has lately had. It aims below the share, so that a queue of the caches' own making drains.
+func (l *link) setAim(share, use float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.aim = min(0.9*share, 2*use)
 }
 
 // stride says, in blocks, how to fetch for a reader.
@@ -279,7 +293,7 @@ func (l *link) noteReply(server string, paced, rtt time.Duration) {
 	if !known || rtt < r.least {
 		r.least = min(rtt, maxRoundTrip)
 	}
-	r.heard = time.Now()
+	r.heard, l.delay = time.Now(), min(rtt, l.delay+rtt/delayRise, maxDelay)
 	l.routes[server], l.roundTrip = r, 0
 	for _, other := range l.routes {
 		if r.heard.Sub(other.heard) < routeMemory*(other.least+windowSlack) {
@@ -306,5 +320,8 @@ func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 func (l *link) longestRoundTrip() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.aim*l.delay.Seconds() >= float64(l.window()) { // orders take that long too
+		return max(l.roundTrip, l.delay)
+	}
 	return l.roundTrip
 }

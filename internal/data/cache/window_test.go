@@ -210,3 +210,32 @@ func TestRateOfAnEarlierTimeIsForgotten(t *testing.T) {
 		runs.Wait()
 	})
 }
+
+func TestACappedLinkIsFilledAfterItsDelayHasGrown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit = 125e6
+		var runs sync.WaitGroup
+		defer runs.Wait()
+		w := &wire{link: newLink(), rate: limit, roundTrip: 2 * time.Millisecond}
+		settle := func() (used float64) {
+			for range 8 {
+				used = w.stage(t, &runs, time.Second)
+				w.link.setAim(limit, used*w.rate)
+			}
+			return w.stage(t, &runs, 3*time.Second)
+		}
+		settle()
+		runs.Wait()
+		if w.roundTrip = 300 * time.Millisecond; settle() < 0.8 {
+			t.Errorf("staging used %.2f of the link", settle())
+		}
+		runs.Wait()
+		if w.roundTrip = 2 * time.Millisecond; settle() < 0.95 || w.queue() > 50*time.Millisecond {
+			t.Errorf("once the delay was over, a queue of %v stayed", w.queue())
+		}
+		runs.Wait()
+		if w.rate /= 4; settle() < 0.95 || w.queue() > 3*maxDelay {
+			t.Errorf("a link far below its cap has a queue of %v", w.queue())
+		}
+	})
+}
