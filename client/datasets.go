@@ -40,17 +40,10 @@ func (c *Client) WithMeta(meta map[string]string) *Client {
 func (c *Client) add(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
 	req.ExpectFiles, req.Group = c.expectFiles, c.group
 	req.Meta = c.meta
-	d, err := c.Datasets.AddDataset(ctx, req)
-	if err == nil && !req.GetMore() && len(d.GetMeta()) < len(c.meta) {
-		return nil, fmt.Errorf("%s was added without its metadata: upgrade the matchmakers, and add it again", Versioned(d))
+	if err := c.checkHeeded(ctx, datasetNovelties(req)); err != nil {
+		return nil, err
 	}
-	if err == nil && !req.GetMore() && c.expectFiles > 0 && d.GetFiles() != c.expectFiles { // a leader of release 0.6 does not check
-		return nil, fmt.Errorf("%s was added with %d files, and %d are expected: remove it", Versioned(d), d.GetFiles(), c.expectFiles)
-	}
-	if err == nil && !req.GetMore() && c.group != "" && d.GetGroup() != c.group {
-		return nil, fmt.Errorf("%s was added, but is not the group's: upgrade the matchmakers, and then give it away with `tess dataset share`", Versioned(d))
-	}
-	return d, err
+	return c.Datasets.AddDataset(ctx, req)
 }
 
 // AddDataset registers files and folders of the archive where they lie. The origins list them.

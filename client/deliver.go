@@ -13,17 +13,6 @@ import (
 // ErrUndelivered means that a delivery has stopped, or been given up, before all was there.
 var ErrUndelivered = errors.New("not delivered")
 
-// checkKeeping makes sure that the grid will heed k. A leader of release 0.6 would accept the task and pass over it.
-func (c *Client) checkKeeping(ctx context.Context, k *api.Keeping) error {
-	if k == nil {
-		return nil
-	}
-	if _, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{}); err != nil {
-		return fmt.Errorf("ask about delivery and expiry, which need a grid of release 0.7: %w", err)
-	}
-	return nil
-}
-
 func undelivered(s *api.TaskStatus, deliveries ...*api.DeliveryStatus) error {
 	for _, d := range deliveries {
 		if d.GetState() == api.DeliveryStopped {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -68,48 +67,12 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 	return resp, err
 }
 
-func (c *Client) checkGPUs(ctx context.Context, wanted bool) error {
-	return c.checkKnown(ctx, wanted, "ask for GPUs, which need")
-}
-
-// checkKnown refuses to ask a leader of release 0.6 for what it would ignore. It lacks the call that is made here.
-func (c *Client) checkKnown(ctx context.Context, wanted bool, what string) error {
-	if !wanted {
-		return nil
-	}
-	if _, err := c.Outputs.ListDestinations(ctx, &api.ListDestinationsRequest{}); err != nil {
-		return fmt.Errorf("%s a grid of release 0.7: %w", what, err)
-	}
-	return nil
-}
-
-// takesMore reports whether a leader of release 0.6 might leave some of a task's placeholders as text.
-func takesMore(spec *api.TaskSpec) bool {
-	words, labels := spec.GetProgram().GetCommand(), slices.Clone(spec.GetText())
-	for _, sweep := range spec.GetEach() {
-		labels = append(labels, sweep.GetName())
-	}
-	for _, job := range spec.GetJobs()[:min(len(spec.GetJobs()), 1)] {
-		words, labels = slices.Concat(words, job.GetArgs()), slices.AppendSeq(labels, maps.Keys(job.GetLabels()))
-	}
-	return len(spec.SecondInputs()) > 0 || slices.ContainsFunc(cmdline.Braces(words), func(b cmdline.Brace) bool {
-		return !slices.Contains(labels, b.Name) && (b.Name == api.SeedName || b.Name == api.StepName || strings.HasPrefix(b.Name, api.MetaPrefix))
-	})
-}
-
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	local, err := gather(s.Send, s.Image)
 	if err == nil {
-		err = c.checkKeeping(ctx, s.Spec.GetKeeping())
-	}
-	gpus := s.Spec.GetNeeds().WantsGPUs() || slices.ContainsFunc(s.Spec.GetJobs(), func(j *api.JobSpec) bool { return j.GetNeeds().WantsGPUs() })
-	if err == nil {
-		err = cmp.Or(c.checkGPUs(ctx, gpus), c.checkKnown(ctx, s.Spec.GetProgram().GetSample() != 0, "ask for a sample, which needs"))
-	}
-	if err == nil {
-		err = c.checkKnown(ctx, takesMore(s.Spec), "give seeds, metadata or second inputs, which needs")
+		err = c.checkHeeded(ctx, taskNovelties(s.Spec))
 	}
 	if err != nil {
 		return nil, err
@@ -120,7 +83,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	if p := spec.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}
-	if (gpus || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
+	if (wantsGPUs(spec) || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
 		// A leader of release 0.6 would give the task to a pilot that does not know the option.
 		spec.Needs = cmp.Or(spec.GetNeeds(), &api.Needs{})
 		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
@@ -170,6 +133,9 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 // Plan says what Submit would do, and sends nothing.
 func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, error) {
 	local, err := gather(s.Send, s.Image)
+	if err == nil {
+		err = c.checkHeeded(ctx, taskNovelties(s.Spec))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -202,10 +168,7 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
 	if err == nil {
-		err = c.checkKeeping(ctx, req.GetKeeping())
-	}
-	if err == nil {
-		err = c.checkGPUs(ctx, req.GetNeeds().WantsGPUs())
+		err = c.checkHeeded(ctx, taskNovelties(&api.TaskSpec{Keeping: req.GetKeeping(), Needs: req.GetNeeds()}))
 	}
 	if err != nil {
 		return nil, err
@@ -282,7 +245,7 @@ func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []
 // For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
 // A file with no Name replaces what was sent from its path, or else the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
-	if err := c.checkGPUs(ctx, req.GetNeeds().WantsGPUs()); err != nil {
+	if err := c.checkHeeded(ctx, taskNovelties(&api.TaskSpec{Needs: req.GetNeeds()})); err != nil {
 		return nil, err
 	}
 	req = proto.CloneOf(req)
