@@ -53,3 +53,56 @@ The first suspects, file ids and the pilot's shared inputs, were innocent: a res
 | Ignore all saves from before a restore | Long jobs that were running at the backup would start afresh. |
 | Keep a digest of the inputs in each save | A piece's inputs change when it is trimmed, and old saves have none. |
 | After a restore, ignore saves older than the first attempt that the log has of the piece | Kept. If the backup knew an attempt, it also knew the job's inputs, and every later save is sound. |
+
+## Again for release 0.7, with twice the tests
+
+The aim was again 20 minutes, which is 2,400 s of a core. **It was not met.**
+
+Each run had a fresh clone, an ordinary account, an empty build cache, no outside programs, and two cores by `taskset`. Those were two of 32, and the others were overloaded.
+That matters more than was guessed: the kernel's locks, its workers and the disk are shared, and 40% of the time was the kernel's. No run was on a machine of its own.
+
+| Code | Load of the whole machine | `demo` | `go test ./...` | Its CPU | Outcome |
+|---|---|---|---|---|---|
+| Before the changes below | 95 to 256 | 3 min 35 s | Stopped at 43 min, with half of `e2e` to go | | Four failed |
+| After them, `10743412` | 60 to 175 | 3 min 42 s | 42 min 26 s, of which `e2e` took 28 min | 4,646 s | Passed |
+
+The cores were 91% busy, so neither overlap nor the order of packages could gain much. Before the changes, `e2e` alone took 2,670 s of a core, and all the rest 2,540 s.
+The largest of those were `tessbench` with 367 s, `userapi` 250, `replica/sim` 222 and `datasets` 208.
+
+| Change | Gain by itself | |
+|---|---|---|
+| Keep the EC2 client out of interfaces, so that the linker drops its unused methods | `tess` from 116 MB to 88 MB | Kept. |
+| Link the binary into a test's grid, where it was copied and synced | 116 MB less to write for each of some 200 grids | Kept. |
+| Run a quarter of the seeds of seven simulations, unless `TESS_ALL_SEEDS` is set, as in CI. End the search for a planted bug when it is found. | `replica/sim` 265 s to 53 s, `replica/disk` 18 s to 4 s | Kept. `stock` and `logtail` keep all theirs, since they demand that rare events occur. |
+| Run the demo once, not twice | One run of about 45 s of a core | Kept. The one run has both tests' conditions and checks. |
+| Build old releases with no symbols and no inlining | 87 s of a core to 55 s, for release 0.6 | Kept. |
+| Kill a finished test's matchmakers, whose leader waited for a successor | A grid stops in 0.6 s, not 1.3 to 1.7 s | Kept. |
+| Run three of `e2e`'s light tests at once, not two | Not measured. Four kept the cores 90% busy, and two tests failed. | Kept. |
+| `GOMAXPROCS=1` for every node | 41 and 45 s of a core, against 44 and 44 | Dropped. |
+| TLS without ML-KEM | 43 s, against 44 | Dropped. |
+| All temporary files in memory | 37 s, against 44 | Dropped. A small machine lacks the room. |
+| `GOGC=800` in a simulation | 7.4 s, against 7.7 | Dropped. |
+
+The guess that every grid pays one large cost was wrong. A small grid takes about 1.1 s of a core to start, and up to a quarter of a core while idle, mostly in waking threads for Raft's heartbeats.
+No function of tess has 2% of that. What is left is to start fewer grids, or to run the fault trials only in CI, and both would test less.
+
+`pytest` left 16 GB and more: each grid's folder has a copy of `tess` and 250 MB of logs that Pebble preallocates, and three runs were kept. It now keeps only the folders of tests that fail.
+
+### A start that fills the interval
+
+The small night's replay stood at 158 of 169 jobs for 270 s, with both cores busy. Its interval between saves is 144 ms, and a tenth of its tasks exit at each save.
+On starved cores such a program takes about that long to start, is asked to save at once, and leaves a state that differs though it has done nothing. Eleven of them keep each other that slow.
+The test took 63 s, 87 s and 298 s in other runs.
+
+A start is excused only if the program has not caught its signal when a whole interval is over. Looking after each quarter was tried: 90% of the jobs were done at 110 to 117 s, against 132 s to over 150 s,
+in three runs each. But ten or eleven jobs were still left at 150 s in all six, because Go's runtime catches the signal long before the program works. And a pilot that hears late of a start
+would take real work for it. So that was dropped, and the test is as it was.
+
+### Two failures with no known cause
+
+Each came once, with four of `e2e`'s tests at once. Neither gave a wrong answer.
+
+| Test | What was seen | What did not bring it back |
+|---|---|---|
+| `TestOverlappingColumnsLeaveTheOriginOnce` | The origin sent each block once, but readers were waiting for 1.3 MB of 16 MB. | Pausing the caches through the election |
+| `TestWorkOnOutputsRunsInTheRegionThatStoresThem` | One task ran in the other region. | Pausing the region's stores for 1.5 to 5 s under the task before it |
