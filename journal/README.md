@@ -29,6 +29,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [A budget that follows the plan](shared-budget.md)
 - [Stragglers](stragglers.md)
 - [What ends the heavy night](heavy-tail.md)
+- [The heavy night at full size](full-size.md)
 - [Late regions, and what medium tasks wait for](late-regions.md)
 
 ## The queue and the matchmakers

@@ -82,7 +82,7 @@ Caches evict in this order:
 
 | Evicted | Files |
 |---|---|
-| First | Files that were staged for one job, and that no other has read or waits for |
+| First | Files that were staged for one job, or fetched from an origin for one task, and that no other has read or waits for |
 | | Copies that another region holds too |
 | | Last copies that no job waits for, and files of jobs that could run here but have another home |
 | | **Wanted**: what jobs that are ready nowhere have so far, and one copy for other regions to copy |

@@ -86,7 +86,7 @@ The changes were not timed apart. **A night of 500,000 slots was not run, and is
 
 The guess was that copying columns by day would shorten it. But three quarters of its cold bytes are old datasets that one task reads once, and nothing announces those. Its bound lets a scheduler fetch them by day.
 A real one needs about 7.4 h of the links for them, against a bound of 6.8 h, and slots that wait for caches a fifth of the time need 8.4 h, which is 1.24.
-So **the aim of 1.20 is out of reach at this size**, and copies by column could win at most the remaining quarter. They were not built.
+So **the aim of 1.20 is out of reach at this size**, and copies by column could win at most the remaining quarter. They were not built. [A later entry](full-size.md#the-third-night) checks this argument, and has the night at full size.
 
 A new grid now waits half a day, not a quarter, before it copies ahead. That is most of why single nights move fewer bytes. It saves nothing on an older grid.
 

@@ -90,7 +90,7 @@ lags behind their share, or is owed time and runs under half of an equal share. 
 ### The window
 
 The scheduler looks at 30,000 waiting jobs, or four for each core, up to a million, and at fewer if they average over twelve inputs. It fills that window evenly from each user's classes of jobs, and
-even a full one takes eight jobs of each, and its small tasks up to 100,000 inputs. Jobs that fit no pilot stay outside it. A sweep goes round the window, the files and the running jobs at up to
+even a full one takes eight jobs of each, and its small tasks up to 100,000 inputs. Of a user's other tasks, the one with least in the window is read next. One with under eight jobs there may overfill it by a quarter, and one whose jobs must soon start by an eighth. Jobs that fit no pilot stay outside it. A sweep goes round the window, the files and the running jobs at up to
 20,000 a second, 256 at a time. A request searches a tree of users that skips those whose jobs are too large.
 
 What waits is the log's waiting steps, less those whose bindings are on their way there. The leader also goes round the open tasks, and reads again any that waits in the log and

@@ -82,7 +82,7 @@ A stampede gains nothing, since its new region has no caches by day. On `small-c
 
 ## The exact rules in release 0.7
 
-A link that no job needs copies what is likely to be read: datasets that users have asked for, new datasets, and files that many tasks have read lately.
+A link that no job needs copies what is likely to be read: datasets that users have asked for, new datasets, and files that many tasks have read lately. It leaves out a file that had to be fetched for [the only task that has read it](full-size.md#the-third-night).
 All three fade by half in twice `settings.half_life`, which makes two days. A new grid copies only what it is asked for, until half of that half-life has passed since its first task with inputs ended.
 New datasets count for less where few of the recent ones have been read, and outputs stay in their regions unless they are asked for.
 

@@ -63,4 +63,4 @@ Origins that have the same file count as one source, with the sum of their caps.
 | A region's outputs use its way out | It sends what they leave, and nothing once they take 60% or half a typical job's time of them waits. |
 | A region has evicted a file that it had from the origin, or needs it only for interrupted jobs | It waits for another region's copy, if there is one to be had. Interrupted jobs do not wait for a lender that could fill under a third of the link. |
 | An archive has yet to begin sending, as from tape | The link goes on with other files, other users' first. A user may await 1,000 files that way. |
-| An order makes no progress | It goes to a region that has the file. Otherwise the link goes on with other files, and after eight such orders with other sources. The order is withdrawn after ten leases. |
+| An order makes no progress | It goes to another region that has the file, or from a region to the origin. Otherwise the link goes on with other files, and after eight such orders with other sources. The order is withdrawn after ten leases. |

@@ -83,7 +83,7 @@ A job is **late** if it needs over 0.65 of the time that the queue will take. A 
 
 | A late job that | Is |
 |---|---|
-| Waits, and cannot be cut | Given the fastest idle machine of its region. It refuses one under 0.7 of the average speed if the region has a better one, for at most the time that it would lose there. |
+| Waits, and cannot be cut | Given the fastest idle machine of its region. It refuses one under 0.85 of the average speed if the region has a better one, for at most the time that it would lose there. |
 | Has steps that it has not started | Trimmed of them. |
 | Has such steps, but was handed out by a relay | Stopped, if it would outlast the queue and ten minutes. It loses its present step, resumes, and is then trimmed. |
 | Has saved with `--checkpoint`, and is held up by its machine | Asked to save and leave, if that machine is slow or a faster one of its region is idle. It stays once it has been stopped six times. |
@@ -91,7 +91,7 @@ A job is **late** if it needs over 0.65 of the time that the queue will take. A 
 
 A job that has waited for its inputs is expected to go on waiting at that rate, for at most as long again. One that has taken three times its peers' median, and more than their spread explains, is expected to need its excess again.
 
-A racer runs in the job's region, in one that holds its inputs, or in one whose link has nothing else to carry. **It takes only a slot that no waiting job can use,** and is stopped within 5 seconds once one can.
+A racer runs in the job's region, in one that holds its inputs, or in one whose link has nothing else to carry. **It takes only a slot that no waiting job can use,** and is stopped within 5 seconds once one can. The exception is the [rescue](full-size.md#what-ended-the-night) of a late job that cannot save, and is on a slow machine or far behind its peers. Its racer displaces a job of that region that saves, and keeps the slot.
 It counts toward `max_running_per_user`, and keeps off reclaimable machines if its job must.
 
 ### Racers and saves
