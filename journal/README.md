@@ -120,6 +120,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [One rule for HTTP, xroot and files](three-ways.md)
 - [GPUs: device files in the sandbox, and the batch system's word](gpus.md)
 - [What a trivial job costs](cost-of-a-job.md)
+- [What a command costs](cost-of-a-command.md)
 - [Back ends for the sites that had none](back-ends.md)
 - [How a pilot gets its program](releases.md)
 - [What operators see](monitoring.md)

@@ -80,3 +80,21 @@ That is the 1.4 GB/s at which a cache filled over loopback on 12 cores, there we
 25 Gb/s would take 14 cores in the cache and 6 in the origin. The one goroutine that carries the link's packets was not ruled out. Reaching that rate also took 20 s, with stalls that we did not explain.
 
 Slower links are as they were: 0.96 of 12.5 MB/s and 0.97 of 125 MB/s for a reader, and 0.95 for staging.
+
+## Beside release 0.6
+
+The same `tessbench cache cost`, with that part copied into the release's benchmark, on a quiet machine. Three runs of each in turn, in s/GB.
+
+| | `8729a955` | Release 0.6 | Over the limit here | Over the Xeon's limit |
+|---|---|---|---|---|
+| Serving | 0.63 (0.60 to 0.63) | 0.53 (0.52 to 0.53) | 1.0 | 3.1 |
+| Filling, and serving it once | 3.9 (3.8 to 4.0) | 3.5 (3.4 to 3.6) | 1.6 | 4.6 |
+| Origin | 1.63 (1.50 to 1.64) | 1.89 (1.81 to 1.90) | 1.7 | 2.3 |
+| Reader of cold files, writing nothing | 0.94 (0.87 to 0.96) | 0.89 (0.84 to 0.96) | 1.3 | |
+| Baskets: serving | 3.0 (2.9 to 3.0) | 3.4 (3.3 to 3.5) | | |
+| Filling and serving | 18 (18 to 19) | 26 (26 to 28) | | |
+| Origin | 12 (11 to 12) | 16 (15 to 17) | | |
+
+The limits here came from a busy machine and are generous: the release serves for less than one of them. Filling and the origin still miss, and a new profile showed the same passes as above, with nothing cheap to remove.
+**Whole files cost a fifth more to serve than in the release, and a tenth more to fill.** Four times as many blocks are the likely cause, which was not isolated.
+`tessbench cache serve` agrees: 4.9 GB/s against 5.7, though there the release ran afterwards and not in turn, and the host was busy for a part of the time.

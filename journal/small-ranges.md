@@ -21,3 +21,16 @@ Larger ranges are as they were.
 
 The leader asks an attempt only once for steps that it cannot give up. So one that was asked during the long run gives up all but its trial range afterwards.
 A task that may leave out failed steps is exempt: an old test showed that it would have left out the whole file for one bad entry.
+
+## Beside release 0.6
+
+`python examples/benchmark/ranges.py WORK 4 10` counts the whole grid's CPU, merges included, and compares every histogram. Three runs of each in turn, on a busy machine.
+
+| CPU over plain processes | `d15fd1a8` | Release 0.6 |
+|---|---|---|
+| Four slots | 1.34 (1.18 to 1.42) | 3.0 (2.9 to 3.5) |
+| Ten slots | 5.8 (4.1 to 5.9) | 7.6 (7.1 to 8.2) |
+
+So the first is at the aim, within the noise, and the second is far worse than the two runs above. One run that was taken apart had 16 steps, each of about 6 s of compiling whatever its range. Ten ran at once.
+The two pieces that had found no slot were then cut again, in six, for the slots that had come free. The scheduler takes a piece's time to go with its length, and here none of it does.
+To mend that, it would have to learn a fixed cost for each piece. The waste falls only on slots that had nothing else to run.

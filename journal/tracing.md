@@ -65,7 +65,7 @@ Not built:
 
 - **A filter that passes over standard input and output**, with another injected once a file is put there. It would free logs and the inner stages of pipelines, which make most of those 67,000 stops.
   But it has to write to the program's registers and stack, in four ways for four architectures, in every script that redirects. The tracer only skips the second stop for a pipe.
-- **One filter for a sandbox's life.** Its holder could not itself read or write, which rules out a thread of Go's.
+- **One filter for a sandbox's life.** Its holder could not itself read or write, which rules out a thread of Go's. A [thread outside Go](cost-of-a-job.md#a-second-round) has since come to hold it.
 
 ## Signals
 
