@@ -125,6 +125,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [How a pilot gets its program](releases.md)
 - [What operators see](monitoring.md)
 - [A million pilots, and large commands](million-pilots.md)
+- [A new leader over half a million jobs](new-leader.md)
 
 ## Commands and clients
 

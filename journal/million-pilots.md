@@ -3,7 +3,7 @@
 ## The problem
 
 An independent model tester ran release 0.6 with 1M pilots and 10M queued jobs: 15,300 commits a second, a match p99 of 225 ms, and 12.6 GB. The aims are 25,000, 50 ms and 8 GB,
-and a new leader over 500,000 running jobs at full rate within 10 s. **Only the memory is met.** [Performance](../docs/reference/performance.md#the-control-plane) has the runs beside the release:
+and a new leader over 500,000 running jobs at full rate within 10 s. **These changes met only the memory;** [a new leader](new-leader.md) was dealt with later. [Performance](../docs/reference/performance.md#the-control-plane) has the runs beside the release:
 the median match takes a third of the time, commits a second are no better, and the leader uses a third more CPU.
 
 ## What the profiles showed
@@ -49,9 +49,17 @@ In eight runs on the starved machine the new code gave 375 to 14,600 commits a s
 |---|---|
 | Commits | A commit takes about 30 µs of the one loop, so 25,000 need three quarters of it, beside 57,000 renewals a second. Those would have to leave the loop. The benchmark also keeps 23 of its 32 virtual cores busy. |
 | p99 | Probably marking a heap of 5 GB, and passes over the plan. No profile was taken at full size. |
-| A new leader | It builds a record for every job in its first turn, takes about 14 µs of the loop to adopt each, and 25 µs for each job of the window: over 30 s in all. In one run, with both trials and on the saturated cores, commits resumed after 6.5 s, the backlog outlasted 30 s, every job was known after 48 s, and no lease was lost. It was not run beside the release. Meeting the aim would take followers that keep these records ready. |
 | `dataset add` | Listing, checking and logging follow each other. Logging is 196 pages, each with a sync and 10 ms of applying. Sending a page before the last is answered is unsafe: after a refusal for a changed folder, the next page could be taken. Compression and formatting, half of the origin's profile, were removed or cut. |
 | `get` | Each job's folder and files, but for empty ones, are synced, and two thirds of the command's CPU is in the kernel. One `syncfs` for many jobs would also wait for other users' writes, so it was not built. |
 | `submit --count 1000000` | It is still slower than the release, 0.41 s against 0.28. Each job's plan is encoded, 40% of the profile, and its command is searched for seeds and metadata. Building the names searched for was 15%, and is gone. |
 
-Listing a region's stock walks all of it in one turn. These runs are too short for stocks to grow large, so that cost is unmeasured.
+## Later
+
+[The work on a new leader](new-leader.md) also shortened the loop. At a million pilots it has **one run, not beside the release**, of a build that still left collections to Go:
+17,500 commits a second, a median match of 27 ms, a p99 of 250 ms, and 7.1 GB. The final code was not run at this size, so it is not known whether its later collections keep it under 8 GB.
+
+In that run the loop never paused, the leader collected five times in 12 s and used 8.3 cores, and the whole benchmark 24 of 32. While latency was measured it collected twice, and 37 turns took over 25 ms.
+So the collector is the likely bound of both figures. In a small profile a commit allocated about 16 kB, a third of it for its binding, and a pilot kept nearly 4 kB alive, a quarter of it its last request. Those are what to cut next.
+
+Listing a region's stock walks all of it in one turn. The window bounds a stock, and `BenchmarkListingTheLargestStock` lists a million jobs in 13 ms, or 17 with limits on users, on a busy machine.
+That is twice a lease for each relay, and a twelfth as long with twelve regions, so it was left alone.

@@ -22,3 +22,6 @@
 So giving up that room, which costs match latency, does not reach the script's 400 MiB. A profile of the listing shows 310 MB live, half of it one map of stamps for each file. Smaller records for listings and for pins have not been tried.
 
 That room now goes by the jobs that run ([a million pilots](../million-pilots.md)), and a listing builds two maps fewer. In three runs of the script in turn, the peak was 927 to 942 MiB, against 1,496 to 1,614 for release 0.6. A listing is still held whole.
+
+A later run peaked at 932 MiB in `dataset add`, while the followers, which hold no listing, had 210. So 400 MiB leaves about 300 B a file, garbage included, and by their types' sizes a listing's records take about 750.
+The listing would have to stay encoded through every check, and the scheduler's records for pins would have to shrink too. Neither has been done.
