@@ -7,3 +7,42 @@
 2. **Does the model's heavy night hold with real bytes?** One machine has replayed it at only 50 and 100 slots. At 1,000 slots it has over 250 servers and pilots, and they [compete for cores](overload.md).
 
 About fifty small machines answer both: three for each region's servers, so that its two stores and two relays can lose power apart, and a few for its pilots.
+
+## Method
+
+`tessbench generate heavy-night SEED DIR --scale 1 --regions 7 --length 2 --data 0.4` gives about 9,700 jobs on 996 slots, which read 130 GB. The folders were then edited in three ways.
+Crashes and throttles were taken out, since they cannot be spread. Each origin became four, with a quarter of its files and rate, so that the archive fitted the disks.
+
+There were 56 virtual machines of two to eight cores. Links to the centre were shaped to 57 Mb/s for four regions and 5.7 Mb/s for three. Nothing shaped the paths between regions, sites' links or caches' serving.
+Traffic went through tunnels, and the machines' speeds differ by up to two times. Their median load was about a fifth. A power cut drops all unsynced writes, and servers were started again 4 to 8 s later.
+
+| Night | Round trips | Faults, beside the scenario's reclaims, wiped cache, wiped leader and dead origins |
+|---|---|---|
+| Mild, seed 18301 | 5 to 14 ms | A small region was cut off for 180 s. Meanwhile all its servers lost power, and later its store and a relay did again. |
+| Harsh, seed 18302 | 15 to 150 ms | A large and a small region were cut off for 96 s. All the large one's servers lost power during the cut, and again 4 s after it. Then the centre was cut off for 45 s, while a second region lost power. Then a third lost power, and last all five matchmakers with the three central stores. |
+
+## The first runs, of `764b292d` with one small fix
+
+| | Mild | Harsh |
+|---|---|---|
+| Jobs committed once; broken programs failed | 9,849; 54 | 9,456; 54 |
+| Wrong results | 0 | 0 |
+| **The checker's verdict** | No violation | **Failed:** 8 outputs could not be fetched, and 7 interruptions cost more than one save |
+| Finish over the bound | 1.74, against 1.47 in virtual time | 2.61, with faults that the bound does not count |
+| 90% of the jobs were done at | 1.01, against 1.10 | 1.74 |
+
+They showed five faults, none of which one machine had.
+
+1. **A power cut in a whole region lost every save of some jobs.** Saves were not synced, on the argument that two caches hold each. But a new save deletes the one before, and the deletion reached the disk while the new bytes did not.
+   One job lost all of its 291 s. A save is now synced before it gets its name. Keeping the old one until a sync in the background would cost no waiting, but needs room for both and was not built. The sync's cost on hard disks is not measured.
+2. **An empty save was taken for a broken connection.** Nineteen jobs waited up to 220 s for such a copy, and then lost up to three attempts as "out of reach". One of them ended the night, about 200 s after all others.
+   An answer that ends properly but too soon now counts as damage.
+3. **Links of 100 and 150 ms carried 40% of their caps.** The delays were set after the caches had been warmed, and a cache kept a route's least round trip for good. One region went to 85% when a power cut restarted its caches.
+   A real route can lengthen too, so [the window now follows it](link-window.md) under a cap. The mild night had the same flaw in a smaller degree, so its gap to the model is an upper bound.
+4. **A sound cache stepped aside,** [on one peer's word](slow-parts.md#a-sound-cache-stepped-aside).
+5. **Eight outputs could not be fetched at the end.** All lay on the two stores of a region that had had no fault, behind 5.7 Mb/s, and were asked for with many others at once. Their manifests came, and then nothing did for the 15 s that the checker waits.
+   They were very likely whole, but the machines were given back before that was tried.
+
+The checker itself held the whole archive in memory, and was killed at 80 GB. It now keeps 2 GB.
+
+One further run was spoilt. The delays were set first, two regions were not warm in time and lost a machine each, and no fault was injected. It was not checked.
