@@ -68,6 +68,8 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [The cache's disk: a file per segment, and an index that is only a hint](cache-disk.md)
 - [Sealed blocks: encrypt once, not for every reader](sealed-blocks.md)
 - [The cache's window on the link, and the operator's cap](link-window.md)
+- [What a full link does to timeouts, samples and windows](full-links.md)
+- [The CPU of a replayed night, and its gap from the model](replay-cpu.md)
 - [Lending: a cache answers another as an origin would](lending.md)
 - [When an origin condemns a replica](origin.md)
 - [Reading the archive once, and waiting for slow files](slow-archives.md)

@@ -92,6 +92,8 @@ themselves. Staging gets what they leave of one. It takes each source's files in
 Up to 128 files are staged at once, or 4,096 with those whose archive has stalled, which the leader is told of.
 The measured rate fades within a few dozen round trips, so after a pause the window opens again from its least size.
 
+Under a cap the window also [follows the present delay](full-links.md#a-window-that-remembered-a-shorter-route).
+
 A slow transfer is left alone, unless another server does far better. A run is given up when its origin has sent this cache nothing for a quarter of a lease (at least 3 s, doubling
 on retries), or only heartbeats for three times that: ten times, if no other origin is left to ask.
 

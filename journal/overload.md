@@ -66,3 +66,11 @@ The leader refuses before it uses the log. Status, `cancel` and the like are nev
 | The same once decoded: about 150 B a listed job, and 500 B with labels | 512 MiB |
 
 A job that asks for nothing gets 1 core, 1 GiB of memory for each core, 1 GiB of disk beside its inputs, and no time limit.
+
+## Resting pilots that keep losing their leases
+
+This was the narrower window: a pilot whose lease ran out twice within 30 leases got no work for 2 to 8. The code is in [overload-rest.patch](overload-rest.patch).
+With 250 slots held to two cores, 11 jobs committed in 150 s with it and 35 without, and 391 attempts were lost against 305. Held to one core, 362 committed against none, but that run used several cores' worth of CPU, so its limit had not held.
+Other replays had overloaded the machine too. The trial shows no gain, so this is not in the product.
+
+On two cores, a program started 28 s after its binding at the median. So slow starts may matter more than lost leases, and a limit on each pilot's starts at once is the next thing to try.

@@ -80,7 +80,7 @@ The rest goes to reclaims, and to jobs that the centre ran too because it had id
 Of seven faults put into the code it found five, and the other two once it also demanded that a live handout is alone.
 
 `long-cuts` at `--scale 0.12 --data 0.3` has links of 72 kB/s, and does not recover from its cuts: the replay's proxy runs out of open files. The build before the stock fails in the same way.
-The likely cause is that handshakes queue for longer than their callers wait.
+Handshakes queued for longer than their callers waited, which [has since been mended](full-links.md).
 
 ## The exact rules in release 0.7
 
