@@ -1,6 +1,6 @@
 # The heavy night at full size
 
-`heavy-night` took 1.24 times its bound at 8,000 slots, and had never been run to its end at 500,000.
+`heavy-night` took 1.24 times its bound at 8,000 slots, and had never been run to its end at 500,000. There it took **1.54** on seed 1, or 12.4 h. It now takes 1.26 on average.
 All figures are simulated, and give the finish over the bound. Trials used seeds 1 to 36, on a busy machine.
 
 ## What changes with the size
@@ -24,10 +24,37 @@ It found the window's fault in its first run. It overstates the waste on links (
 | Were forecast at a quarter of their length | A task's first jobs to finish are its shortest, and a new leader knows only their mean. | Until half have finished, a job is feared to take 1.3 times as long as any has run. |
 | Had waited an hour for 50 GB | Urgency had no reading in it. | It counts the bytes at about three cores' share of the caches. |
 | Saved, and ran at 0.75 of the average speed | Only machines under 0.7 counted as slow. | Those under 0.85 do. |
-| Could not save, and ran at 0.3 | They started just after the election, which forgets all speeds. Racers took only idle slots, and there are none until 0.95. | A **rescue**: the racer displaces a job that saves, of the same user or of one who has had much. |
+| Could not save, and ran at 0.3 | They started soon after the election, which forgets all speeds. Racers took only idle slots, and there are none until 0.95. | A **rescue**: the racer displaces a job that saves, of the same user or of one who has had much. |
 | Needed seven seconds and a GPU | Their inputs were ordered from a region that sent nothing, and after each ten minutes from the same one again. | A lender with a stuck order comes after a capped origin. |
 
 The first three and the speed-ups were in the first full-size run, on seed 1. Its links ended at 1.09, all but three jobs by 1.20, and those three at 1.21, 1.28 and **1.39**. All three were of the fifth kind.
+
+The stand-in gave these, on seeds 2 and 3 unless a row says otherwise. One job sets a finish, so only the first row is beyond the noise.
+
+| Change | Without | With | When 25 jobs were left |
+|---|---|---|---|
+| The even window, taken from the final code; seed 2 | 1.38 | 1.16 | 1.29, then 1.16 |
+| The same when it was added, with the model's fix below | 1.40, 1.39 | 1.41, 1.19 | 1.30 and 1.29, then 1.16 |
+| Fearing long peers, taken from the final code; seed 2 | 1.23 | 1.16 | 1.18, then 1.16 |
+| That, reading time and `Slow=0.85` together; the last two were not run alone | 1.27, 1.17 | 1.17, 1.16 | 0.01 sooner |
+| Rescues, taken from the final code; seed 2 | 1.16 | 1.16 | No change |
+| The same when they were added; seeds 3 and 6 | 1.28, 1.23 | 1.25, 1.17 | No change |
+
+The lender's rule was not measured alone. The model had one fault: a job that was still copying its inputs could count as having saved, and so was moved in vain.
+
+## On fresh seeds
+
+Seeds start at 18001. The full-size runs had the scheduler of `5b094530`, in a build that also traced and used huge pages. The others ran on `c18499bd`, which adds only that a rescue keeps off its own host.
+
+| Slots | Finish | Hours | 99% of the work done | Stalled |
+|---|---|---|---|---|
+| 1,000, 16 seeds | 1.35 on average, 1.44 at worst | 10.9 | 1.23 | 21% |
+| 8,000 | 1.20, 1.28, 1.22 | 10.0 | 1.11 | 14% |
+| **500,000** | **1.37, 1.20, 1.21** | 11.0, 9.7, 9.7 | 1.01 | 10% |
+| 30,000, third night with factories | 1.42, 1.68, 1.36 | 9.9, 11.5, 9.6 | 1.23 | 14% |
+
+The mean at full size meets the aim of 1.30, and **seed 18001 misses it**. Its last job was one of six hours that had reached 87% in a small region, apparently while that was cut off, and went on elsewhere from 41%.
+**The third night misses 1.20 by far,** and is no better than the 1.51 of before. Two trial seeds of the stand-in had given 1.27 and 1.29, and the difference was not traced. Runs of 100,000 slots were stopped for lack of time.
 
 ## The time that it takes
 
@@ -43,7 +70,7 @@ The guess was that a few things grow faster than the night. Up to 40,000 slots n
 | 4% at any size | A failed job walked maps of every shape's pilots, for each region. | It stops at the first that will do. |
 
 Above 500,000 entries the sweep is also half as frequent, and the model keeps its events by step and its replicas by file. The changes were not timed apart; the shares are from profiles.
-**The aim of 20 minutes is missed.** What is left is flat, and mostly waits for memory: the model has 30%, matching 25% and the sweep 20%.
+A night took 110 minutes, of which the scheduler had 61. Three at once now take 56, of which it has 31, in 15 GB each. Its longest call fell from 2.7 s to 1.5. **The aim of 20 minutes is missed.** What is left is flat, and mostly waits for memory: the model has 30%, matching 25% and the sweep 20%.
 Huge pages gave 12 to 20% in one trial, but Go has no plain way to ask for them.
 
 Two faults of the plan were found on the way.
@@ -90,8 +117,9 @@ One night then ended at 1.60 on a four-core job of 0.64 that started at 0.78, an
 
 ## What is left
 
+- A long job that a cut-off region is running is started again elsewhere once it looks late, and the region's lead can then be lost.
 - An election forgets machines' speeds, tasks' spreads and outputs' sizes. Most late jobs started soon after it.
 - A job of six hours is 0.86 of the third night's bound, so it needs a machine above the average and no waiting. Nothing knows its length when it starts.
 - Caches serve a third more than is read. A restart copies its inputs again, and each piece copies a whole file for a few slices.
-- Medium tasks take 2.9 times their fair share.
+- At full size, medium tasks take 3.0 times their fair share, and small ones wait 32 minutes more than they must at p99. On seed 1 before, that was 2.9 and 30.
 - A rescue has been tested in the scheduler and the model, and not on real processes.
