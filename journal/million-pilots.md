@@ -3,7 +3,7 @@
 ## The problem
 
 An independent model tester ran release 0.6 with 1M pilots and 10M queued jobs: 15,300 commits a second, a match p99 of 225 ms, and 12.6 GB. The aims are 25,000, 50 ms and 8 GB,
-and a new leader over 500,000 running jobs at full rate within 10 s. **These changes met only the memory;** [a new leader](new-leader.md) was dealt with later. [Performance](../docs/reference/performance.md#the-control-plane) has the runs beside the release:
+and a new leader over 500,000 running jobs at full rate within 10 s. **These changes met only the memory;** [a new leader](new-leader.md) was dealt with later. [The last section](#the-final-code-beside-the-release) measures the final code, and [the older figures](figures-0.7.md#the-control-plane) have these changes beside the release:
 the median match takes a third of the time, commits a second are no better, and the leader uses a third more CPU.
 
 ## What the profiles showed
@@ -56,10 +56,34 @@ In eight runs on the starved machine the new code gave 375 to 14,600 commits a s
 ## Later
 
 [The work on a new leader](new-leader.md) also shortened the loop. At a million pilots it has **one run, not beside the release**, of a build that still left collections to Go:
-17,500 commits a second, a median match of 27 ms, a p99 of 250 ms, and 7.1 GB. The final code was not run at this size, so it is not known whether its later collections keep it under 8 GB.
+17,500 commits a second, a median match of 27 ms, a p99 of 250 ms, and 7.1 GB.
 
 In that run the loop never paused, the leader collected five times in 12 s and used 8.3 cores, and the whole benchmark 24 of 32. While latency was measured it collected twice, and 37 turns took over 25 ms.
 So the collector is the likely bound of both figures. In a small profile a commit allocated about 16 kB, a third of it for its binding, and a pilot kept nearly 4 kB alive, a quarter of it its last request. Those are what to cut next.
 
 Listing a region's stock walks all of it in one turn. The window bounds a stock, and `BenchmarkListingTheLargestStock` lists a million jobs in 13 ms, or 17 with limits on users, on a busy machine.
 That is twice a lease for each relay, and a twelfth as long with twelve regions, so it was left alone.
+
+## The final code beside the release
+
+Release 0.6 (e196230a) and 0ace3c18 ran in turn on 32 AMD EPYC cores that ran nothing else, each under its own build of the benchmark. Every run is shown, in order.
+
+```sh
+TMPDIR=/dev/shm tessbench control --pilots 1000000 --queued 10000000 --relays 1 --connections 1000 --duration 10s
+```
+
+| Build | Commits a second | All matched | Match: median; p99 | Status at p99 | Leader's highest memory | Leader's busy cores |
+|---|---|---|---|---|---|---|
+| 0.6 | 13,132 | 111 s | 96; 386 ms | 25 ms | 9.53 GB | 5.5 |
+| 0.7 | 21,740 | 54 s | 19; 145 ms | 38 ms | 8.19 GB | 8.4 |
+| 0.6 | 16,911 | 60 s | 91; 139 ms | 6 ms | 9.84 GB | 5.1 |
+| 0.7 | 25,635 | 50 s | 16; 107 ms | 30 ms | 8.17 GB | 9.1 |
+| 0.6 | 16,172 | 62 s | 90; 134 ms | 5 ms | 9.24 GB | 5.9 |
+| 0.7 | 21,676 | 55 s | 26; 227 ms | 60 ms | 7.97 GB | 8.3 |
+
+The release's first run had an unprovoked election, and its cores waited 6.5 s for the host, against about 1 s in the other runs.
+
+By the medians, commits rose by a third and the median match takes a fifth of the time, but **all three aims are missed**. One run met the rate, and another the memory.
+The p99 of a match is no better than the release's. That of `tess status` is six times worse, and I did not look for the cause.
+Memory is 0.9 GB above the 7.3 GB of the earlier build. The later change that lets the heap grow further during a collection is the likely cause, but it was not measured alone.
+At full speed the loop was busy over 99% of the time. While latency was measured the leader collected two or three times, and 9 to 32 turns took over 25 ms.
