@@ -160,7 +160,7 @@ CASES = {
         "^gave 3800$",
     ),
     "a value that each process has for itself": (
-        "def fn(events):\n    variables = len(str(os.environ))\n    return len(events)",
+        "def fn(events):\n    variables = len(str(os.environ | {'TMPDIR': ''}))\n    return len(events)",
         UNCHECKED + ".*the machine or the time: .* variables add up",
     ),
     "the name of the host": (

@@ -122,7 +122,8 @@ func TestAMovedObjectStillGetsItsSecondSite(t *testing.T) {
 	}
 	all := fill(small, 2)
 	g.deciding(allow)
-	g.awaitRelief(small)
+	// A relief that began while it was being filled moves only what was too much then.
+	waittest.Until(t, "it has moved enough to free its reserve", func() bool { return placement.SpaceOf(g.standingOf(small)).BelowReserve() >= 0 })
 	time.Sleep(time.Second) // for its backlog to let go of what it has moved
 	g.logTombstone("task/1/")
 	g.awaitSites(2, all)

@@ -42,7 +42,10 @@ func check(t *testing.T, err error) {
 	}
 }
 
-func openIn(fs vfs.FS) (*Disk, error) {
+func openIn(fs vfs.FS) (*Disk, error) { return useIn(fs, func(*Disk) error { return nil }) }
+
+// useIn also heeds a Fatal that comes during use, as a member does. Pebble may meet damage in the background just as Open returns.
+func useIn(fs vfs.FS, use func(*Disk) error) (*Disk, error) {
 	var opened *Disk
 	result := make(chan error, 1)
 	go func() {
@@ -58,6 +61,8 @@ func openIn(fs vfs.FS) (*Disk, error) {
 		if err == nil {
 			if _, err = d.Load(); err != nil {
 				err = errors.Join(err, d.Close())
+			} else {
+				err = use(d)
 			}
 		}
 		opened = d
@@ -196,12 +201,14 @@ func spoilings(data []byte, places int, rng *rand.Rand) map[string][]byte {
 
 // verdict opens a spoilt disk, and says what it turned out to be.
 func (p *past) verdict(fs vfs.FS) string {
-	d, err := openIn(fs)
 	var state, log [32]byte
-	if err == nil {
+	_, err := useIn(fs, func(d *Disk) (err error) {
 		state, log, err = digests(d)
-		check(p.t, d.Close())
-	}
+		if err := d.Close(); err != nil {
+			p.t.Error(err)
+		}
+		return err
+	})
 	switch {
 	case pebble.IsCorruptionError(err):
 		return "damaged"
