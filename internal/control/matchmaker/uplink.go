@@ -125,8 +125,11 @@ func (u *uplink) review(ctx context.Context) error {
 		if was == nil || was.over {
 			continue
 		}
-		next := *was
-		if next.over = !farSlower(u.measure(ctx), was.best); !next.over {
+		next, took := *was, u.measure(ctx)
+		if took == 0 { // it shows nothing, as when this process stalled
+			continue
+		}
+		if next.over = !farSlower(took, was.best); !next.over {
 			next.confirmed++
 		}
 		u.last.CompareAndSwap(was, &next)
