@@ -1,0 +1,31 @@
+# Hunting flaky tests
+
+One test in about 1,900 failed in most runs of the whole suite, and seldom the same one.
+
+## Method
+
+Each test was run alone, again and again, from binaries built once, newer and cheaper tests more often: over 21,000 runs on 32 cores at loads of 70 to 480. The seeded simulations were left out.
+In a third to a half of the runs the test's process was also stopped for 0.1 to 0.7 s about every 3 s. Most failures came in those runs.
+The race detector, over most of the servers' packages, found no race; under it `store` ran out of time, and three tests of `rootfile` lost their helper process.
+
+## The product's faults
+
+| What showed | Cause | Now |
+|---|---|---|
+| The dispatcher panicked with "pebble: closed" | We guessed a closed database. It was a closed snapshot: a job that was read ahead kept its view. | A job holds a type that cannot read. |
+| A leader whose reads hung did not hand over | The checker of tables rested a hundred times its last reading's wall time, stalls included. | It rests by the tables' size. |
+| Two stores at one WebDAV server failed 14 runs of 100 | Each met the other's locks. The first fix retried at every level of the path, and the tries multiplied. | A locked folder's parents are left alone. None of 100 failed. |
+| Two factories spent twice their budget | A grant lapsed with a slow factory's offer. | [It counts for ten leases more](shared-budget.md). |
+| Reads stopped with one store up | Any entry that only one store had. | [They get the last state told](log-tail.md). |
+| A late upload was not raced in time | A sample just after the last bytes had left could show nothing, and put the next off threefold. | The sample waits. On one busy core 12 MB took 11 to 15 s, against 13 to 27 s, in three runs each. |
+| A slow link was not named after the hand-over | Probably an echo that showed nothing, which counted as a recovery. | It is skipped. |
+
+## The tests' faults
+
+- Others' writes held syncs up for seconds, so stores rightly took sound disks for slow. With their folders in memory, none of 32 runs failed, against 3 of 16.
+- Readers raced the order whose staged bytes were counted, a first sweep dropped an unlisted cache, and a site's cache had time for only one sample.
+- Pebble met damage just as `Open` returned, and the test no longer listened for that, as a member does.
+- Three causes are inferred from the code, since none of these failed twice: a survey's repairs pass the ration of a store's last room, a relief that begins early ends early, and a fork's `TMPDIR` changes if mounts appear under `/tmp`.
+
+`TestNoWayOfStreamingCommitsAShortAnswer` fails if its process stands still for half a second. That is the rule which it tests, so it stays.
+`TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept` failed twice under such stops, and the cause was not sought.
