@@ -38,7 +38,7 @@ They showed five faults, none of which one machine had.
 2. **An empty save was taken for a broken connection.** Nineteen jobs waited up to 220 s for such a copy, and then lost up to three attempts as "out of reach". One of them ended the night, about 200 s after all others.
    An answer that ends properly but too soon now counts as damage.
 3. **Links of 100 and 150 ms carried 40% of their caps.** The delays were set after the caches had been warmed, and a cache kept a route's least round trip for good. One region went to 85% when a power cut restarted its caches.
-   A real route can lengthen too, so [the window now follows it](link-window.md) under a cap. The mild night had the same flaw in a smaller degree, so its gap to the model is an upper bound.
+   A real route can lengthen too, so [the window now follows it](full-links.md) under a cap. The mild night had the same flaw in a smaller degree, so its gap to the model is an upper bound.
 4. **A sound cache stepped aside,** [on one peer's word](slow-parts.md#a-sound-cache-stepped-aside).
 5. **Eight outputs could not be fetched at the end.** All lay on the two stores of a region that had had no fault, behind 5.7 Mb/s, and were asked for with many others at once. Their manifests came, and then nothing did for the 15 s that the checker waits.
    They were very likely whole, but the machines were given back before that was tried.
