@@ -65,6 +65,9 @@ That matters more than was guessed: the kernel's locks, its workers and the disk
 |---|---|---|---|---|---|
 | Before the changes below | 95 to 256 | 3 min 35 s | Stopped at 43 min, with half of `e2e` to go | | Four failed |
 | After them, `10743412` | 60 to 175 | 3 min 42 s | 42 min 26 s, of which `e2e` took 28 min | 4,646 s | Passed |
+| Later, `6f611d30` | 40 to 213 | 4 min 21 s | Stopped at 40 min, in `e2e` and `site/stream` | | None had failed |
+
+The run that passed had at most 2.8 GB of temporary files and 2.8 GB of processes' memory, in samples a few seconds apart. Its build cache took 2.2 GB.
 
 The cores were 91% busy, so neither overlap nor the order of packages could gain much. Before the changes, `e2e` alone took 2,670 s of a core, and all the rest 2,540 s.
 The largest of those were `tessbench` with 367 s, `userapi` 250, `replica/sim` 222 and `datasets` 208.
@@ -100,7 +103,7 @@ would take real work for it. So that was dropped, and the test is as it was.
 
 ### Two failures with no known cause
 
-Each came once, with four of `e2e`'s tests at once. Neither gave a wrong answer.
+Each came once with four of `e2e`'s tests at once, and the second again with three. Neither gave a wrong answer.
 
 | Test | What was seen | What did not bring it back |
 |---|---|---|
