@@ -46,3 +46,19 @@ They showed five faults, none of which one machine had.
 The checker itself held the whole archive in memory, and was killed at 80 GB. It now keeps 2 GB.
 
 One further run was spoilt. The delays were set first, two regions were not warm in time and lost a machine each, and no fault was injected. It was not checked.
+
+## The harsh night again
+
+The same folder and faults ran once more, with the fixes for 1, 2 and 4, but not that for 3.
+
+- All 9,456 jobs committed, at 2.09 times the bound. **The checker found no interruption that cost more than one save,** and no wrong result among the 4,548 that it fetched.
+- **Its verdict was still a failure.** The first time, the links' caps were lifted about a minute into its last look. This time they stayed, by mistake, so its 167 s ran out halfway through the 2.5 GB, and it reported the other tasks and outputs as missing.
+- With the caps lifted, `tess get` then fetched all 9,456 outputs, each matching its committed checksum. Those that the checker had missed were not compared with the right answers.
+- **Fault 5 is not fixed.** Fourteen fetches gave up on stores that were up. It is known issue 2660.
+
+One machine was lost after the night, so the record lacks one cache's loans. No harsh night has passed the checker.
+
+## The answers
+
+1. Through power cuts during a cut, no job committed twice and no result was found wrong. Saves did not survive until they were synced.
+2. The model holds for the first 90% of the jobs, though the real caches were not limited as its are. In the tail, where only links matter, the real night took a fifth longer. How much of that the stuck window explains was not measured.
