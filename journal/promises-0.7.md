@@ -91,3 +91,30 @@ All tests outside `internal/site` that this release removed were listed, and the
 | The tests of sending files again | They tested code that is gone, so they could not be compared. The 21 earlier scripts that send files to a retry or a merge pass. |
 | The replay's checker | Its limits are unchanged for scenarios without crashes, mirrors or uneven machines. |
 | `store.TestNoCopyIsDroppedBesideABadOne`, and the setup of the tests of surplus copies | They now allow for a good third copy, which a busy machine can cause. The first still fails if a keeper vouches for a copy without reading it. |
+
+## The last check
+
+An independent model tester upgraded a grid of 0.6.0 a server at a time, under load. At each of nine stages, four of them with a region cut off, users made 26 requests that cover what 0.7 adds.
+A leader of 0.6 took `--priority` and `--reuse`, and ignored them in silence. It also gave a false cause for `--extend`, and made a dataset before the command noticed that its metadata was gone.
+The client now checks before any such request (`client.TestAnOldLeaderIsAskedForNothingThatItWouldIgnore`). Programs that call the API directly have no such check.
+GPU jobs were only seen to wait, and regional stores were added after the upgrade, as the changelog says.
+
+These runs used 5944b445, at a load of 90 to 370 on 32 cores. None showed a loss or a wrong result.
+
+| Run | Seeds | Result |
+|---|---|---|
+| That upgrade, in order and with one site's pilots first | 40470, 40471 | 178 right answers and 56 refusals with a cause, in each. With options dropped on purpose it gave 54 violations. |
+| `.ci/faults`, 40 s | 40401 | All 13 tests passed. |
+| Replays of `faults` and `storm`, at scale 0.1 | 40402, 40403 | Passed. |
+| Cuts, relief, analysis, columns and outputs | 40410 to 40461 | Passed. |
+| The first check, above | 40430 | Nine parts of ten passed. After the third change of leader, a held user started 16 jobs (2670). |
+| Reads while two or three stores are away | 40480 | None of 839 was stale. |
+
+The cause of 2670 was not found. Six more runs were to compare this build with c25c5c1c, but on both, with disks in memory, the user was never seen held within 150 s. That is unexplained too.
+An earlier run of the last row failed: after a restore the grid refused to serve, and said to restore again (2671). Entries that a killed leader had sent may have reached the stores late.
+Two tries to repeat it stopped sooner, since a store with an empty disk does not listen without matchmakers, and the script did not give `--without`.
+
+Of 287 older cases, 276 passed on 10743412. Four need live 0.4 or 0.5 peers, four meet behaviour that was changed on purpose, two are bugs 118 and 211, and one passes once it looks in the pilot's new folder.
+
+A probe of a slow cache had been given 500 s for each of five tasks, in place of 100. The first limit was wrong, since one copy of its data needs 108 s, but the second was laxer than it had to be.
+It now has 324 s for all five, which is three pilots' copies, and took 152.
