@@ -11,9 +11,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/durable"
 )
 
 // CacheIn has the client keep in a folder what saves later ones round trips: the stores' addresses, and the tables of the
@@ -33,7 +32,7 @@ func (c cache) get(name string) []byte {
 
 func (c cache) put(name string, data []byte) {
 	if c != "" && os.MkdirAll(string(c), 0o700) == nil {
-		_ = renameio.WriteFile(filepath.Join(string(c), name), data, 0o600)
+		_ = durable.WriteFile(filepath.Join(string(c), name), data, 0o600)
 	}
 }
 

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/glob"
@@ -199,7 +199,7 @@ func claim(dir, task string) (_ *dirlock.Lock, err error) {
 	owner, err := io.ReadAll(lock.File)
 	if err == nil && len(owner) == 0 {
 		if _, err = lock.File.WriteString(task); err == nil {
-			err = parcel.Sync(lock.File)
+			err = durable.Sync(lock.File)
 		}
 	} else if err == nil && string(owner) != task {
 		err = fmt.Errorf("%s holds the outputs of another task (%s): choose another folder", dir, owner)
@@ -213,13 +213,10 @@ func claim(dir, task string) (_ *dirlock.Lock, err error) {
 // finishManifest gives a manifest its name only when it is whole.
 func finishManifest(manifest *results.Writer, part *os.File, lineage *api.Lineage) error {
 	dir := filepath.Dir(part.Name())
-	if err := errors.Join(manifest.Finish(lineage), parcel.Sync(part), part.Close(), syncFolders(dir)); err != nil {
+	if err := errors.Join(manifest.Finish(lineage), durable.Sync(part), part.Close(), syncFolders(dir)); err != nil {
 		return err
 	}
-	if err := os.Rename(part.Name(), filepath.Join(dir, ManifestName)); err != nil {
-		return err
-	}
-	return syncFolders(dir)
+	return durable.Rename(part.Name(), filepath.Join(dir, ManifestName))
 }
 
 // syncFolders puts on the disk the names in dir, and those that lead to it, which may be new too.
@@ -228,7 +225,7 @@ func syncFolders(dir string) error {
 	for above := false; err == nil; dir, above = filepath.Dir(dir), true {
 		var folder *os.File
 		if folder, err = os.Open(dir); err == nil {
-			err = errors.Join(parcel.Sync(folder), folder.Close())
+			err = errors.Join(durable.Sync(folder), folder.Close())
 		}
 		if dir == "/" || above && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) { // nothing was made there
 			return nil

@@ -16,7 +16,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -24,6 +23,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/results"
@@ -346,5 +346,5 @@ func (g *gleaner) layOut(p *Partial) error {
 	if err = errors.Join(err, os.RemoveAll(listing), os.RemoveAll(steps), os.Rename(next, steps)); err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(filepath.Join(g.dir, keptFolder, PartialName), text, 0o666), os.Symlink(filepath.Join(keptFolder, PartialName), listing))
+	return errors.Join(durable.WriteFile(filepath.Join(g.dir, keptFolder, PartialName), text, 0o666), os.Symlink(filepath.Join(keptFolder, PartialName), listing))
 }

@@ -6,11 +6,9 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
@@ -19,6 +17,7 @@ import (
 	"example.org/tess/internal/control/matchmaker"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/durable"
 )
 
 // newRecoveryCommands lists the admin's commands for when matchmakers fail.
@@ -76,11 +75,11 @@ func noteBackup(cmd *cobra.Command, c *client.Client) {
 
 // saveBackup replaces path only with a backup that is whole and has been read back.
 func saveBackup(cmd *cobra.Command, path string, write func(io.Writer) error) error {
-	f, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	f, err := durable.Create(path, 0o600)
 	if err != nil {
 		return fmt.Errorf("cannot write %s: %w", path, err)
 	}
-	defer func() { _ = f.Cleanup() }() // nothing is left to clean after success
+	defer f.Discard()
 	if err := write(f); err != nil {
 		return err
 	}
@@ -92,7 +91,7 @@ func saveBackup(cmd *cobra.Command, path string, write func(io.Writer) error) er
 	if err != nil {
 		return err
 	}
-	if err := f.CloseAtomicallyReplace(); err != nil {
+	if err := f.Commit(); err != nil {
 		return err
 	}
 	note(cmd, "Saved %s to %s; the last change was at %s. It holds the grid's secrets: keep it safe.",

@@ -8,13 +8,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -134,7 +134,7 @@ func newIssueCommand() *cobra.Command {
 				return cfg.Save(save)
 			}
 			if save != "" {
-				return renameio.WriteFile(save, []byte(text+"\n"), 0o600)
+				return durable.WriteFile(save, []byte(text+"\n"), 0o600)
 			}
 			_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
 			return err

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/cmdline"
 )
@@ -62,7 +63,7 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 
 // isolation says why this machine cannot isolate the jobs of a grid in that folder, if it cannot. It fails on mounts that every pilot would refuse.
 func isolation(grid string, mounts []string) (why string, err error) {
-	if err := os.MkdirAll(grid, 0o700); err != nil {
+	if err := durable.MkdirAll(grid, 0o700); err != nil {
 		return "", err
 	}
 	dir, err := os.MkdirTemp(grid, "probe-")

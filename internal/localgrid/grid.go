@@ -10,11 +10,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/google/renameio/v2"
-
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/platform/node"
 )
@@ -44,7 +43,7 @@ func Prepare(dir string, spec Spec) (*Grid, error) {
 		return nil, err
 	}
 	for _, sub := range []string{"join", "nodes", "logs"} {
-		if err := os.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
+		if err := durable.MkdirAll(filepath.Join(dir, sub), 0o700); err != nil {
 			return nil, err
 		}
 	}
@@ -144,7 +143,7 @@ func (g *Grid) saveToken(n Node, token string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(n.tokenPath(g.Dir), []byte(invitation+"\n"), 0o600)
+	return durable.WriteFile(n.tokenPath(g.Dir), []byte(invitation+"\n"), 0o600)
 }
 
 // Processes lists every node of the spec. PID is 0 for one that this Grid has not started.
@@ -179,7 +178,7 @@ func (g *Grid) SaveProcesses() error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(processesPath(g.Dir), append(text, '\n'), 0o600)
+	return durable.WriteFile(processesPath(g.Dir), append(text, '\n'), 0o600)
 }
 
 // ReadProcesses reads a grid folder's processes.json.

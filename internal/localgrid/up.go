@@ -14,13 +14,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/execfile"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/units"
@@ -225,7 +225,7 @@ func (s Shape) save(dir string) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, shapeFile), append(text, '\n'), 0o600)
+	return durable.WriteFile(filepath.Join(dir, shapeFile), append(text, '\n'), 0o600)
 }
 
 // reshape tells a grid that has run before about its new shape, keeping whatever else an admin has applied.
@@ -305,5 +305,5 @@ func Install(from, to string) error {
 	if err := errors.Join(err, target.Chmod(0o755), target.Sync(), execfile.Close(target, true)); err != nil {
 		return err
 	}
-	return os.Rename(target.Name(), to)
+	return durable.Rename(target.Name(), to)
 }

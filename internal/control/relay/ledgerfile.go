@@ -9,11 +9,11 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/durable"
 )
 
 // The ledger's file is a run of its changes, each with a length and a checksum. No pilot waits for it: pilots keep their reports while
@@ -55,15 +55,15 @@ func appendLedger(dir string, changes []*api.LedgerEntry) error {
 }
 
 func replaceLedger(dir string, whole []*api.LedgerEntry) error {
-	f, err := renameio.NewPendingFile(filepath.Join(dir, ledgerFile), renameio.WithTempDir(dir))
+	f, err := durable.Create(filepath.Join(dir, ledgerFile), 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = f.Cleanup() }()
+	defer f.Discard()
 	if err := writeChanges(f, whole); err != nil {
 		return err
 	}
-	return f.CloseAtomicallyReplace()
+	return f.Commit()
 }
 
 // writeLedger keeps the file up to date. It writes it afresh at the start, after a failure, and when most of it is out of date.

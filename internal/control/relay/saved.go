@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
+	"example.org/tess/internal/platform/durable"
 )
 
 // While no leader answers, the record of handouts does not grow, and caches depend on it. So it is then kept on disk for a restart.
@@ -65,11 +65,11 @@ func (h *handouts) save() error {
 	if recent {
 		return nil
 	}
-	f, err := renameio.NewPendingFile(filepath.Join(h.dir, handedFile), renameio.WithTempDir(h.dir))
+	f, err := durable.Create(filepath.Join(h.dir, handedFile), 0o600)
 	if err != nil {
 		return err
 	}
-	defer func() { _ = f.Cleanup() }()
+	defer f.Discard()
 	if err := errors.Join(gob.NewEncoder(f).Encode(saved), f.Sync()); err != nil { // the slow part, without the lock
 		return err
 	}
@@ -78,7 +78,7 @@ func (h *handouts) save() error {
 	if !h.markSaved(count) {
 		return nil
 	}
-	return f.CloseAtomicallyReplace()
+	return f.Commit()
 }
 
 // markSaved reports whether a copy of the first count handouts is complete. If so, the next one will drop it.
@@ -109,10 +109,5 @@ func (h *handouts) dropCopy() {
 func (h *handouts) removeCopy() error {
 	h.disk.Lock()
 	defer h.disk.Unlock()
-	dir, err := os.Open(h.dir)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return errors.Join(os.Remove(filepath.Join(h.dir, handedFile)), dir.Sync())
+	return errors.Join(os.Remove(filepath.Join(h.dir, handedFile)), durable.SyncDir(h.dir))
 }

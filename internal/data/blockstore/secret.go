@@ -9,7 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
+	"example.org/tess/internal/platform/durable"
 )
 
 const secretLen = 32
@@ -34,5 +34,5 @@ func loadSecret(dir, indexPath string) ([]byte, error) {
 	}
 	secret := make([]byte, secretLen)
 	rand.Read(secret)
-	return secret, renameio.WriteFile(path, withSum(secret), 0o600, renameio.WithTempDir(dir))
+	return secret, durable.WriteFile(path, withSum(secret), 0o600)
 }

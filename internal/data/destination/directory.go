@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
-	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/durable"
 )
 
 // A directory is a destination on this machine. Users may be able to write there too, so no link below its top is followed:
@@ -84,7 +84,7 @@ func (d directory) read(_ context.Context, name string, offset int64, fresh bool
 	if err == nil && !info.Mode().IsRegular() {
 		err = fmt.Errorf("something that is no file is at %q, and %w", name, ErrTaken)
 	} else if err == nil && fresh && info.Size() > 0 {
-		err = parcel.Sync(f)
+		err = durable.Sync(f)
 		uncache(f)
 	}
 	if err != nil {
@@ -168,7 +168,7 @@ func (d directory) stage(ctx context.Context, w write) error {
 		return err
 	}
 	if err = pour(f, source, w.Size); err == nil && w.Size > 0 {
-		err = parcel.Sync(f)
+		err = durable.Sync(f)
 	}
 	if err := errors.Join(err, f.Close()); err != nil {
 		return err
@@ -185,7 +185,7 @@ func (d directory) flush(folders []string) error {
 			if err != nil {
 				return err
 			}
-			return errors.Join(parcel.Sync(dir), dir.Close())
+			return errors.Join(durable.Sync(dir), dir.Close())
 		})
 	}
 	return group.Wait()

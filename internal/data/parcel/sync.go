@@ -5,13 +5,14 @@ import (
 	"io"
 	"os"
 	"path"
-	"syscall"
+
+	"example.org/tess/internal/platform/durable"
 )
 
 // UnpackDurably is Unpack for what may become the only copy. A file is on the disk before it has its name,
 // and all names under root are when it returns.
 func (m *Manifest) UnpackDurably(root *os.Root, files []File, from func(offset int64) io.Reader) error {
-	return m.unpackDurably(root, files, from, Sync)
+	return m.unpackDurably(root, files, from, durable.Sync)
 }
 
 func (m *Manifest) unpackDurably(root *os.Root, files []File, from func(int64) io.Reader, sync func(*os.File) error) error {
@@ -30,14 +31,6 @@ func (m *Manifest) unpackDurably(root *os.Root, files []File, from func(int64) i
 				return f.local(err)
 			}
 		}
-	}
-	return nil
-}
-
-// Sync puts a file or folder on the disk, as far as its file system has a way to be asked.
-func Sync(f *os.File) error {
-	if err := f.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
-		return err
 	}
 	return nil
 }

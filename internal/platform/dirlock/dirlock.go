@@ -20,6 +20,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/durable"
 )
 
 var (
@@ -71,7 +73,7 @@ func Own(entry fs.DirEntry) bool {
 // so no silence lets another host take its place.
 func Dir(dir string) (*Lock, error) {
 	const beat = 3 * time.Second
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	return Take(filepath.Join(dir, fileName), Terms{beat, func(h Holder) bool { return h.Host == hostname() && Silence(beat)(h) }})

@@ -13,11 +13,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/durable"
 )
 
 const (
@@ -104,7 +104,7 @@ func (n *Node) keepHistory(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		if seen := n.witness.history(); seen != saved {
-			err := renameio.WriteFile(filepath.Join(n.Dir, HistoryFile), marshalHistory(seen), 0o600, renameio.WithTempDir(n.Dir))
+			err := durable.WriteFile(filepath.Join(n.Dir, HistoryFile), marshalHistory(seen), 0o600)
 			if err == nil { // a disk that fails is reported by those that need it more
 				saved = seen
 			}

@@ -11,7 +11,7 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/google/renameio/v2"
+	"example.org/tess/internal/platform/durable"
 )
 
 // gridFile names the grid whose copies a folder holds. It outlasts the identity, which an operator may delete.
@@ -49,7 +49,7 @@ func (n *Node) MarkAsOwn(dir string) error {
 	} else if bytes.Equal(noted, grid) {
 		return nil
 	}
-	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir))
+	return durable.WriteFile(path, grid, 0o600)
 }
 
 // keepOwnCopies removes the copies that are not known to be of the grid with this authority, since each grid
@@ -61,7 +61,7 @@ func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool
 		return nil
 	}
 	if joined {
-		_ = renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir)) // without the note, the copies go only if the identity does
+		_ = durable.WriteFile(path, grid, 0o600) // without the note, the copies go only if the identity does
 		return nil
 	}
 	marks := []string{"trees/new", "secret.v1"} // an origin and a cache of any release make these as they start
@@ -80,7 +80,7 @@ func (n *Node) keepOwnCopies(dir string, copies []string, ca []byte, joined bool
 			return err
 		}
 	}
-	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(dir))
+	return durable.WriteFile(path, grid, 0o600)
 }
 
 // segmentName is a name that nobody would choose, since it ends in a random number of 64 bits.

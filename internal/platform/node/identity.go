@@ -16,12 +16,12 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/durable"
 )
 
 const (
@@ -41,7 +41,7 @@ func SaveIdentity(dir string, identity *api.Identity) error {
 	if raw, err = (proto.MarshalOptions{}).MarshalAppend(raw, &api.Identity{Checksum: crc32.ChecksumIEEE(raw)}); err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(dir, identityFile), raw, 0o600, renameio.WithTempDir(dir))
+	return durable.WriteFile(filepath.Join(dir, identityFile), raw, 0o600)
 }
 
 // loadIdentity returns nil if there is none. A damaged one counts as none, since joining makes another.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/google/renameio/v2"
+	"example.org/tess/internal/platform/durable"
 )
 
 // The network card and the metadata service are stand-ins.
@@ -22,7 +22,7 @@ pilot: {cores: 1, time: 10h, idle: 1m, notice: 500ms, setup: export TESS_SYS_NET
 	s.Write(cards, "eth0/device", nil)
 	s.Write(cards, "eth0/statistics/tx_bytes", []byte("5000000000000\n"))
 	send := func(gigabytes int) {
-		s.check(renameio.WriteFile(cards+"/eth0/statistics/tx_bytes", fmt.Appendf(nil, "%d000000000\n", 5000+gigabytes), 0o644))
+		s.check(durable.WriteFile(cards+"/eth0/statistics/tx_bytes", fmt.Appendf(nil, "%d000000000\n", 5000+gigabytes), 0o644))
 	}
 	task := s.Run("submit", "--", "sleep", "600")
 	state := func(want string) func() bool {

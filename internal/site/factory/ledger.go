@@ -9,8 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -84,13 +83,5 @@ func (l *ledger) encode() []byte {
 }
 
 func saveLedger(dir string, text []byte) error {
-	if err := renameio.WriteFile(filepath.Join(dir, ledgerFile), text, 0o600, renameio.WithTempDir(dir)); err != nil {
-		return err
-	}
-	folder, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
+	return durable.WriteFile(filepath.Join(dir, ledgerFile), text, 0o600)
 }

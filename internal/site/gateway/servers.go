@@ -8,10 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/durable"
 )
 
 // servers are the addresses that a gateway last learned. They are kept on disk, since it may restart while no matchmaker answers.
@@ -54,9 +53,9 @@ func (s *servers) save(invitation *api.Invitation) error {
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	if err := durable.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	text, _ := json.Marshal(s) // texts always encode
-	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, text, 0o600)
 }

@@ -4,11 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/syntax/textfile"
 )
 
@@ -45,27 +44,8 @@ func (r *roster) join(addresses []string) (map[string][]string, error) {
 	if added == "" {
 		return exports, nil
 	}
-	if err := r.write(strings.TrimLeft(strings.TrimSpace(string(text))+"\n"+added, "\n")); err != nil {
+	if err := durable.WriteFile(r.file, []byte(strings.TrimLeft(strings.TrimSpace(string(text))+"\n"+added, "\n")), 0o666); err != nil {
 		return nil, fmt.Errorf("remember the cluster's data servers: %w", err)
 	}
 	return exports, nil
-}
-
-func (r *roster) write(text string) error {
-	f, err := os.Create(r.file + ".new")
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteString(text)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(f.Name(), r.file); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(r.file))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }
