@@ -104,26 +104,61 @@ func TestASandboxStartsBeforeMostPackages(t *testing.T) {
 	}
 }
 
-func TestDecisionsHaveNoClockOrGoroutine(t *testing.T) {
-	clock := regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
+// inspect visits every node of the package's source.
+func (p goPackage) inspect(t *testing.T, visit func(n ast.Node, at token.Position)) {
 	files := token.NewFileSet()
-	for _, p := range listModule(t).packages(t, decisions) {
-		for _, name := range p.GoFiles {
-			file, err := parser.ParseFile(files, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
-			if err != nil {
-				t.Fatal(err)
-			}
-			for n := range ast.Preorder(file) {
-				switch n := n.(type) {
-				case *ast.GoStmt:
-					t.Errorf("%s starts a goroutine", files.Position(n.Pos()))
-				case *ast.SelectorExpr:
-					if from, _ := n.X.(*ast.Ident); from != nil && from.Name == "time" && clock.MatchString(n.Sel.Name) {
-						t.Errorf("%s reads the clock; time must arrive as data", files.Position(n.Pos()))
-					}
-				}
-			}
+	for _, name := range p.GoFiles {
+		file, err := parser.ParseFile(files, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
+		if err != nil {
+			t.Fatal(err)
 		}
+		for n := range ast.Preorder(file) {
+			visit(n, files.Position(n.Pos()))
+		}
+	}
+}
+
+// qualified gives a name such as os.Rename, or "" if n is none.
+func qualified(n ast.Node) string {
+	if selector, ok := n.(*ast.SelectorExpr); ok {
+		if from, ok := selector.X.(*ast.Ident); ok {
+			return from.Name + "." + selector.Sel.Name
+		}
+	}
+	return ""
+}
+
+func TestDecisionsHaveNoClockOrGoroutine(t *testing.T) {
+	clock := regexp.MustCompile(`^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
+	for _, p := range listModule(t).packages(t, decisions) {
+		p.inspect(t, func(n ast.Node, at token.Position) {
+			if _, ok := n.(*ast.GoStmt); ok {
+				t.Errorf("%s starts a goroutine", at)
+			} else if clock.MatchString(qualified(n)) {
+				t.Errorf("%s reads the clock; time must arrive as data", at)
+			}
+		})
+	}
+}
+
+// A power cut can undo a rename until its folder has been synced.
+func TestRenamesAreDurable(t *testing.T) {
+	exempt := regexp.MustCompile(`^(` + strings.Join([]string{
+		`internal/platform/durable/`,
+		`internal/bench/`,
+		`internal/site/(job|sandbox|pilot)/`,                                                  // a pilot's files end with it
+		`internal/data/(blockstore/index|cache/stats|origin/trees)\.go`, `client/partial\.go`, // what is lost is made again
+		`internal/site/factory/factory\.go`, // a pilot's log
+		`internal/platform/dirlock/`,        // a lock ends with its holder
+		`internal/data/checkpoint/`, `internal/data/store/packs/`,
+	}, "|") + `)`)
+	renames := regexp.MustCompile(`^(os|unix|syscall)\.Rename$|^renameio\.`)
+	for _, p := range listModule(t).packages(t, ``) {
+		p.inspect(t, func(n ast.Node, at token.Position) {
+			if renames.MatchString(qualified(n)) && !exempt.MatchString(p.ImportPath+"/"+filepath.Base(at.Filename)) {
+				t.Errorf("%s calls %s: use internal/platform/durable", at, qualified(n))
+			}
+		})
 	}
 }
 

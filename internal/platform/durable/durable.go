@@ -13,7 +13,7 @@ import (
 )
 
 // fsync is replaced by the tests, to see what a power cut would leave.
-var fsync = (*os.File).Sync
+var fsync = (*os.File).Sync //nolint:gochecknoglobals // only the tests set it
 
 // Sync puts an open file or folder on the disk, as far as its file system has a way to be asked.
 func Sync(f *os.File) error {
