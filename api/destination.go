@@ -133,19 +133,25 @@ const LongestKeep = 36500 * 24 * time.Hour
 
 // Describe says in a sentence, with no full stop, when a task expires.
 func (e *Expiry) Describe(task uint64) string {
-	span := func(seconds float64) string {
-		if days := seconds / (24 * 3600); days >= 2 {
-			return fmt.Sprintf("%d days", int(days))
-		}
-		return Duration(seconds).Truncate(time.Second).String()
-	}
 	switch {
 	case e.GetKeepS() == 0:
 		return "it is kept until it is removed"
 	case e.GetLeftS() == e.GetKeepS():
-		return fmt.Sprintf("it expires in %s at the earliest, counted from when it has ended and been delivered; `tess keep %d TIME` puts that off", span(e.GetKeepS()), task)
+		return fmt.Sprintf("it expires in %s at the earliest, counted from when it has ended and been delivered; `tess keep %d TIME` puts that off", KeepSpan(e.GetKeepS()), task)
 	}
-	return fmt.Sprintf("it expires in %s, unless a task or dataset needs it; `tess keep %d TIME` puts that off", span(e.GetLeftS()), task)
+	return fmt.Sprintf("it expires in %s, unless a task or dataset needs it; `tess keep %d TIME` puts that off", KeepSpan(e.GetLeftS()), task)
+}
+
+// KeepSpan words a time until an expiry. Minutes are spelt out, so that nobody takes them for months.
+func KeepSpan(seconds float64) string {
+	switch span := Duration(seconds); {
+	case span >= 48*time.Hour:
+		return fmt.Sprintf("%d days", span/(24*time.Hour))
+	case span >= 2*time.Minute && span < time.Hour:
+		return fmt.Sprintf("%d minutes", span/time.Minute)
+	default:
+		return span.Truncate(time.Second).String()
+	}
 }
 
 // DescribeKeeping describes the task's deliveries, and its expiry if it has one.

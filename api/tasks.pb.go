@@ -1066,7 +1066,9 @@ type PlanResponse struct {
 	Datasets      []string               `protobuf:"bytes,9,rep,name=datasets,proto3" json:"datasets,omitempty"`                                                                                               // as NAME@VERSION
 	Reclaim       string                 `protobuf:"bytes,10,opt,name=reclaim,proto3" json:"reclaim,omitempty"`                                                                                                // what a reclaim would cost, as a sentence
 	Warnings      []string               `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Reusable      *Reusable              `protobuf:"bytes,310,opt,name=reusable,proto3" json:"reusable,omitempty"` // as in SubmitResponse
+	DeliversTo    string                 `protobuf:"bytes,270,opt,name=delivers_to,json=deliversTo,proto3" json:"delivers_to,omitempty"` // as in SubmitResponse
+	KeepS         float64                `protobuf:"fixed64,271,opt,name=keep_s,json=keepS,proto3" json:"keep_s,omitempty"`              // as in SubmitResponse
+	Reusable      *Reusable              `protobuf:"bytes,310,opt,name=reusable,proto3" json:"reusable,omitempty"`                       // as in SubmitResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,20 @@ func (x *PlanResponse) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *PlanResponse) GetDeliversTo() string {
+	if x != nil {
+		return x.DeliversTo
+	}
+	return ""
+}
+
+func (x *PlanResponse) GetKeepS() float64 {
+	if x != nil {
+		return x.KeepS
+	}
+	return 0
 }
 
 func (x *PlanResponse) GetReusable() *Reusable {
@@ -5406,7 +5422,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x01(\x04R\x05found\x12\x0e\n" +
 	"\x02of\x18\x02 \x01(\x04R\x02of\"4\n" +
 	"\vPlanRequest\x12%\n" +
-	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\xcf\x03\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x89\x04\n" +
 	"\fPlanResponse\x12\x12\n" +
 	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
@@ -5422,7 +5438,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bdatasets\x18\t \x03(\tR\bdatasets\x12\x18\n" +
 	"\areclaim\x18\n" +
 	" \x01(\tR\areclaim\x12\x1a\n" +
-	"\bwarnings\x18\v \x03(\tR\bwarnings\x12.\n" +
+	"\bwarnings\x18\v \x03(\tR\bwarnings\x12 \n" +
+	"\vdelivers_to\x18\x8e\x02 \x01(\tR\n" +
+	"deliversTo\x12\x16\n" +
+	"\x06keep_s\x18\x8f\x02 \x01(\x01R\x05keepS\x12.\n" +
 	"\breusable\x18\xb6\x02 \x01(\v2\x11.tess.v1.ReusableR\breusable\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -12,7 +12,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
-	"example.org/tess/internal/syntax/textfile"
 )
 
 func newAdminCommand() *cobra.Command {
@@ -65,17 +64,8 @@ func newApplyCommand() *cobra.Command {
 	var dryRun bool
 	cmd := adminCommand("apply grid.yaml", "Set the regions, sites, links, shares and limits of the running grid", 1,
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			var file gridFile
-			if err := textfile.ReadYAML(args[0], &file); err != nil {
-				return err
-			}
-			if file.Version > gridFileVersion {
-				return fmt.Errorf("%s has format %d, and this tess reads format %d", args[0], file.Version, gridFileVersion)
-			}
-			if len(file.Regions) == 0 {
-				return fmt.Errorf("%s lists no region; it must describe the whole grid, as `tess admin layout` prints it", args[0])
-			}
-			if err := file.check(); err != nil {
+			file, err := readGridFile(args[0])
+			if err != nil {
 				return err
 			}
 			resp, err := c.Admin.Apply(cmd.Context(), &api.ApplyRequest{Layout: file.layout(), DryRun: dryRun})

@@ -5,6 +5,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/spf13/pflag"
 )
 
 func TestWhatIsGivenEmptyIsRefused(t *testing.T) {
@@ -36,6 +38,49 @@ func TestATaskFileThatWouldRunOtherwiseIsRefused(t *testing.T) {
 		}
 		if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
 			t.Errorf("%q: %v, want %q", text, err, refusal)
+		}
+	}
+}
+
+func TestAKeyMayBeBlankOnlyIfItsFlagMay(t *testing.T) {
+	t.Chdir(t.TempDir())
+	submit, _, err := newRootCommand().Find([]string{"submit"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	submit.LocalFlags().VisitAll(func(flag *pflag.Flag) {
+		refused := flag.Value.Set("") != nil || flag.Name == "config" // which is no key
+		for _, blank := range []string{"", "''", "' '", "~", "null", "# to do"} {
+			if err := os.WriteFile("t.yaml", []byte("command: a\n"+flag.Name+": "+blank), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := readTaskFile("t.yaml"); (err != nil) != refused {
+				t.Errorf("%s: %s gave %v", flag.Name, blank, err)
+			}
+		}
+	})
+}
+
+func TestASettingOfTheGridThatCouldDeleteMustBeClear(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for settings, refusal := range map[string]string{
+		"{keep_outputs: 6M}": "months or minutes", "{copies: }": "line 2: copies is empty",
+		"{keep_outputs: 180d, copies: 3}": "", "{}": "", "": "",
+	} {
+		if err := os.WriteFile("grid.yaml", []byte("regions: [{name: r, sites: [s]}]\nsettings: "+settings), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := readGridFile("grid.yaml"); (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("%q: %v, want %q", settings, err, refusal)
+		}
+	}
+}
+
+func TestATimeToKeepThatCouldBeMonthsIsRefused(t *testing.T) {
+	for _, line := range []string{"submit --keep 6M true", "merge 1 --keep 1M --output o -- true"} {
+		var said strings.Builder
+		if code := Main(strings.Fields(line), io.Discard, &said); code != exitUsage || !strings.Contains(said.String(), "months or minutes") {
+			t.Errorf("%q: exit %d, %s", line, code, &said)
 		}
 	}
 }

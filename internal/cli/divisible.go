@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -101,6 +102,8 @@ func typedFlags(flags *pflag.FlagSet) (typed []string) {
 				typed = append(typed, "--"+f.Name, value.String())
 			} else if value.String() == f.NoOptDefVal {
 				typed = append(typed, "--"+f.Name)
+			} else { // even one that is switched off, which may overrule a task file
+				typed = append(typed, "--"+f.Name+"="+cmp.Or(value.String(), "false"))
 			}
 		}
 	})

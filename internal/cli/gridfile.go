@@ -1,11 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
+	"go.yaml.in/yaml/v3"
+
 	"example.org/tess/api"
+	"example.org/tess/internal/syntax/textfile"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -93,6 +97,35 @@ type providerEntry struct {
 	GroupsClaim string   `yaml:"groups_claim,omitempty"`  // the claim that lists the user's groups (default `groups`)
 	AllowGroups []string `yaml:"allow_groups,flow"`       // the groups that may log in, or `["*"]` for anyone whom the provider knows
 	Scopes      []string `yaml:"scopes,flow,omitempty"`   // the scopes to ask for besides `openid`
+}
+
+func readGridFile(path string) (*gridFile, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	var file gridFile
+	if err := cmp.Or(textfile.DecodeYAML(text, &file), checkSettingsFilled(text)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.Version > gridFileVersion {
+		return nil, fmt.Errorf("%s has format %d, and this tess reads format %d", path, file.Version, gridFileVersion)
+	}
+	if len(file.Regions) == 0 {
+		return nil, fmt.Errorf("%s lists no region; it must describe the whole grid, as `tess admin layout` prints it", path)
+	}
+	return &file, file.check()
+}
+
+// checkSettingsFilled refuses a blank setting. It would return to its default, and with copies the stores would delete some.
+func checkSettingsFilled(text []byte) error {
+	var file struct {
+		Settings map[string]yaml.Node `yaml:"settings"`
+	}
+	if err := yaml.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	return checkFilled(file.Settings)
 }
 
 // check finds what a layout would no longer show.

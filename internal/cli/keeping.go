@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 
@@ -36,8 +37,14 @@ func (o *keepOptions) keeping() *api.Keeping {
 // keepTime is in seconds, and below 0 for ever.
 type keepTime float64
 
-func (*keepTime) String() string { return "" }
-func (*keepTime) Type() string   { return "time" }
+func (*keepTime) Type() string { return "time" }
+
+func (k *keepTime) String() string {
+	if *k < 0 {
+		return "forever"
+	}
+	return units.Duration(api.Duration(float64(*k))).String()
+}
 
 func (k *keepTime) Set(text string) error {
 	if strings.EqualFold(strings.TrimSpace(text), "forever") {
@@ -45,7 +52,9 @@ func (k *keepTime) Set(text string) error {
 		return nil
 	}
 	var d units.Duration
-	if err := d.Set(text); err != nil || d <= 0 {
+	if err := d.Set(text); errors.Is(err, units.ErrMonthsOrMinutes) {
+		return err
+	} else if err != nil || d <= 0 {
 		return fmt.Errorf("%q is not a time to keep a task for: write it like 30d, or forever", text)
 	}
 	*k = keepTime(d.Std().Seconds())

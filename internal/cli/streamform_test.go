@@ -11,7 +11,7 @@ func TestStreamInATaskFile(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for typed, want := range map[string]string{
 		"true": "HTTP true", "yes": "HTTP true", "http": "HTTP true", "ROOT": "ROOT true", "file": "FILE false",
-		"off": "UNSPECIFIED false", "": "UNSPECIFIED false", "xrootd": "it may be file, root", "[file]": "it may be file, root",
+		"off": "UNSPECIFIED false", "": "stream is empty", "xrootd": "it may be file, root", "[file]": "it may be file, root",
 	} {
 		if err := os.WriteFile("t.yaml", []byte("stream: "+typed), 0o600); err != nil {
 			t.Fatal(err)

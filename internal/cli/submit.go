@@ -42,7 +42,7 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 	given.addFlags(f)
 	f.StringVar(&taskFile, "file", "", "read these options, the command and perhaps a list of jobs from a YAML `FILE` (at most 64MiB); flags add to it")
 	f.StringVar(&condorFile, "condor", "", "read an HTCondor submit `FILE` (at most 1000000 jobs)")
-	dryRun := f.Bool("dry-run", false, "show the split, one job's command, bytes, warmth and the cost of a reclaim, and submit nothing")
+	dryRun := f.Bool("dry-run", false, "show the split, one job's command, bytes, warmth, the destination, the expiry and the cost of a reclaim, and submit nothing")
 	asJSON := f.Bool("json", false, "with --dry-run, print JSON")
 	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
 	cmd.MarkFlagsMutuallyExclusive("file", "condor")
@@ -185,6 +185,10 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 	out.row("Job 0 runs", client.CommandLine(command))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("Reuse", describeReusable(plan.GetReusable()))
+	out.pair("Delivery", plan.GetDeliversTo())
+	if keep := plan.GetKeepS(); keep > 0 {
+		out.row("Expiry", "it is removed "+api.KeepSpan(keep)+" after it has ended and been delivered")
+	}
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {
 		if warning != plan.GetReclaim() {

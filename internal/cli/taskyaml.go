@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -56,19 +57,23 @@ func checkTaskYAML(text []byte) error {
 	return nil
 }
 
-// checkFilled refuses a key that came out blank, as from a template, where leaving it out would run other work.
+// checkFilled refuses a key that came out blank, as from a template. As with flags, that goes for every key but those named here.
 func checkFilled(options map[string]yaml.Node) error {
+	mayBeBlank := []string{"name", "args", "labels"}
+	mayHaveBlankWords := []string{"command", "merge"}
 	sources := []string{"dataset", "jobs", "input-task"} // of which even an empty list would become one job over nothing
 	isBlank := func(node *yaml.Node) bool {
 		node = cmp.Or(node.Alias, node)
-		return node.Kind == yaml.ScalarNode && node.Value == ""
+		return node.Kind == yaml.ScalarNode && strings.TrimSpace(node.Value) == ""
 	}
-	for _, name := range append(sources, "inputs", "after", "glob", "each", "send", "image", "software", "key", "entries", "merge", "checkpoint", "require", "site", "cvmfs", "arch") {
-		given, ok := options[name]
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		given := options[name]
 		node := cmp.Or(given.Alias, &given)
-		isList, isCommand := node.Kind == yaml.SequenceNode, name == "merge"
-		if ok && (isBlank(node) || isList && !isCommand && slices.ContainsFunc(node.Content, isBlank) ||
-			slices.Contains(sources, name) && (node.Tag == "!!null" || isList && len(node.Content) == 0)) {
+		blank := isBlank(node) || node.Tag == "!!null"
+		if node.Kind == yaml.SequenceNode && !slices.Contains(mayHaveBlankWords, name) {
+			blank = slices.ContainsFunc(node.Content, isBlank) || len(node.Content) == 0 && slices.Contains(sources, name)
+		}
+		if blank && !slices.Contains(mayBeBlank, name) {
 			return fmt.Errorf("line %d: %s is empty: give a value, or leave it out", given.Line, name)
 		}
 	}

@@ -1,6 +1,7 @@
 package units
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strconv"
@@ -21,11 +22,20 @@ const Day = 24 * time.Hour
 var (
 	termPattern  = lazy.Regexp(`^(\d+(?:\.\d*)?|\.\d+)[\s\p{Zs}]*([a-zµ]+)[\s\p{Zs}]*`)
 	clockPattern = lazy.Regexp(`^(\d+):([0-5]\d):([0-5]\d)$`)
+	// A capital M is months in other tools, unless it follows hours or comes before seconds.
+	capitalM     = lazy.Regexp(`[\d.][\s\p{Zs}]*M(\PL|$)`)
+	minutesAmong = lazy.Regexp(`(?i)h\pL*\PL+m|m\PL+s`)
 )
+
+// ErrMonthsOrMinutes is the refusal of a time such as 6M.
+var ErrMonthsOrMinutes = errors.New("could be months or minutes: write days, as in 180d, or minutes, as in 6min")
 
 // ParseDuration reads a time such as 90m, 1h30m, 7d, "2 hours" or 02:30:00. A bare number other
 // than 0 is refused, because batch systems disagree on whether it counts seconds or minutes.
 func ParseDuration(text string) (time.Duration, error) {
+	if capitalM().MatchString(text) && !minutesAmong().MatchString(text) {
+		return 0, fmt.Errorf("%q %w", text, ErrMonthsOrMinutes)
+	}
 	rest := clockPattern().ReplaceAllString(strings.ToLower(strings.TrimSpace(text)), "${1}h${2}m${3}s")
 	if rest == "0" {
 		return 0, nil

@@ -25,13 +25,13 @@ func TestParseSize(t *testing.T) {
 func TestParseDuration(t *testing.T) {
 	for text, want := range map[string]time.Duration{
 		"90m": 90 * time.Minute, "1h 30 min": 90 * time.Minute, "1.5H": 90 * time.Minute, "01:30:00": 90 * time.Minute,
-		"7d": 7 * Day, "0": 0, "0.1s": 100 * time.Millisecond,
+		"1H30M": 90 * time.Minute, "2M30S": 150 * time.Second, "6 Min": 6 * time.Minute, "7d": 7 * Day, "0": 0, "0.1s": 100 * time.Millisecond,
 	} {
 		if got, err := ParseDuration(text); err != nil || got != want {
 			t.Errorf("ParseDuration(%q) = %v, %v; want %v", text, got, err, want)
 		}
 	}
-	for _, text := range []string{"", "90", "-1h", "1:30", "1h30", "1,5h", "2 months", "999999999d"} {
+	for _, text := range []string{"", "90", "-1h", "1:30", "1h30", "1,5h", "2 months", "6M", "6 M", "1.5M", "1M15d", "15d1M", "1M12h", "999999999d"} {
 		if got, err := ParseDuration(text); err == nil {
 			t.Errorf("ParseDuration(%q) = %v, want an error", text, got)
 		}
