@@ -18,7 +18,7 @@ func TooOld(what string) error {
 }
 
 // Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
-const Vocabulary = 9
+const Vocabulary = 10
 
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {

@@ -9,16 +9,26 @@ const (
 	Safeguards = 8 + iota
 	// Nights is all that past06 names, and what the catalogue and the registry have gained since release 0.6.
 	Nights
+	// Mended is all that past07 names, and what the catalogue and the registry have gained since release 0.7.
+	Mended
 )
 
 // Needed is the last addition that a member must know to open the records at all.
 func (q *Queue) Needed() uint32 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.counters.GetVersion() == formatPast06 {
+	switch q.counters.GetVersion() {
+	case formatPast07:
+		return Mended
+	case formatPast06:
 		return Nights
 	}
 	return Safeguards
+}
+
+// past07 reports whether release 0.7 would misread c or what it leaves. That release stops at such a command.
+func (c *Command) past07() bool {
+	return c.GetVersion() == formatPast07
 }
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.
@@ -43,7 +53,10 @@ func (c *Command) keepsOutputs() bool {
 // format is that of c and of the records once it has been applied. Holding c back is not enough: a snapshot or a backup
 // takes an older member past the command at which it would have stopped.
 func (c *Command) format() uint32 {
-	if c.past06() {
+	switch {
+	case c.past07():
+		return formatPast07
+	case c.past06():
 		return formatPast06
 	}
 	return formatPast05

@@ -25,6 +25,7 @@ const (
 	// formatPast05 is the least that this build writes. Releases 0.4 and 0.5 stop at such a command, and refuse such records.
 	formatPast05 = 3
 	formatPast06 = 4 // likewise for release 0.6
+	formatPast07 = 5 // and for release 0.7
 )
 
 // A Queue is the machine.
@@ -90,7 +91,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	if err := proto.Unmarshal(cmd, &c); err != nil {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
-	if v := c.GetVersion(); v != version && v != formatPast05 && v != formatPast06 || c.GetKind() == nil {
+	if v := c.GetVersion(); v != version && (v < formatPast05 || v > formatPast07) || c.GetKind() == nil {
 		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: upgrade tess", c.GetVersion())
 	}
 	q.mu.Lock()
@@ -185,8 +186,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v < version || v > formatPast06 {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast06)
+	if v := q.counters.GetVersion(); v < version || v > formatPast07 {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast07)
 	}
 	var err error
 	if q.groupQuotas, err = ReadGroupQuotas(r); err != nil {
