@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -15,7 +16,7 @@ type Stores struct {
 	Listed  int
 	Up      int
 	Full    bool  // fewer than two have room, so no job should start
-	Largest int64 // the object that two could hold if they were empty; 0 if one that is away or full may be larger than it seems
+	Largest int64 // the object that two could hold if they were empty; 0 if one that is away or nearly full may be larger than it seems
 }
 
 // SurveyStores judges the stores among some servers by what they last said.
@@ -33,7 +34,7 @@ func SurveyStores(nodes []*api.NodeState) (s Stores) {
 		if status.GetFull() {
 			full++
 		}
-		unknown = unknown || !n.GetUp() || status.GetFull() || status.GetFreeBytes() == 0
+		unknown = unknown || !n.GetUp() || status.GetFull() || status.GetFreeBytes() == 0 || placement.SpaceOf(status).BelowReserve() < 0
 		sizes = append(sizes, status.GetUsedBytes()+status.GetFreeBytes())
 	}
 	s.Listed, s.Full = len(sizes), full > 0 && len(sizes)-full < 2

@@ -73,6 +73,7 @@ func TestRoomCountsEachObjectOnSeveralStores(t *testing.T) {
 		{2, []Space{{1000, 0}, {1000, 0}, {0, 1000}}, 0, 100},
 		{2, []Space{{800, 200}, {800, 200}}, 200, 0},
 		{3, []Space{{800, 200}, {800, 200}, {800, 200}}, 200, 0},
+		{3, []Space{{100, 0}, {100, 9000}, {100, 9000}}, 9000, 10}, // a commit needs only two
 		{3, []Space{{750, 250}, {750, 250}, {750, 250}, {750, 250}}, 333, 100},
 	} {
 		var nodes []*api.NodeState

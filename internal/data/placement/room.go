@@ -77,7 +77,11 @@ func (p Policy) Room(nodes []*api.NodeState) (bytes int64, known bool) {
 	if len(free) < Least {
 		return 0, false
 	}
-	return fits(free, min(p.Copies, len(free))), true
+	// A commit needs only Least stores, so one with little room counts for no less than one that is down.
+	for slices.Sort(free); len(free) >= Least; free = free[1:] {
+		bytes = max(bytes, fits(free, min(p.Copies, len(free))))
+	}
+	return bytes, true
 }
 
 // Shortfall returns how many bytes of objects the other stores would lack room for, below their reserves, if the largest were lost.

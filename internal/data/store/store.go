@@ -187,11 +187,11 @@ func (s *server) status() *api.NodeStatus {
 	if v := s.surveyed.Load(); s.draining() && (v == nil || !v.draining) {
 		status.SingleCopies = uint64(usage.Objects)
 	}
-	// One huge upload that does not fit must not stop the grid while ordinary ones do.
-	nearlyFull := usage.BelowReserve() < 0
+	// Full stores stop every user, which an upload that does not fit must not do while a small one would.
+	const smallOutput = 64 << 10
 	r := s.refused.Load()
 	waiting := r != nil && usage.Free < r.size && time.Since(r.at) < 10*s.patience() // a pilot keeps trying
-	status.Full = usage.Free == 0 || nearlyFull && waiting
+	status.Full = usage.Free == 0 || usage.Free < smallOutput && waiting
 	return status
 }
 
