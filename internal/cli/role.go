@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -22,11 +24,14 @@ func newRoleCommand(role api.Role, short string, o *node.Options, run func(conte
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			n, err := node.Start(cmd.Context(), role, *o)
-			if err != nil {
-				return err
+			if err == nil {
+				defer n.Close()
+				err = run(cmd.Context(), n)
 			}
-			defer n.Close()
-			return run(cmd.Context(), n)
+			if errors.Is(err, node.ErrSupplanted) {
+				return node.Restart(cmd.Context(), slog.Default(), err)
+			}
+			return err
 		},
 	}
 	f := cmd.Flags()

@@ -23,6 +23,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/garbage"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/pebbleio"
 	"example.org/tess/internal/web"
 )
 
@@ -54,7 +55,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers := newPeers(n)
 	defer peers.close()
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
-	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
+	cfg.Files, cfg.Seeds, cfg.Logger = pebbleio.Through(n.Folder), n.MatchmakerAddresses, n.Log
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
 	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Nights) }
 	failed := func(err error) error {

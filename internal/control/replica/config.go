@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"example.org/tess/internal/control/replica/core"
 	"example.org/tess/internal/control/replica/disk"
 )
@@ -57,6 +59,8 @@ type (
 
 // Config describes one member.
 type Config struct {
+	Files vfs.FS // in which Start finds Dir; by default the system's
+
 	Dir      string           // holds the member's identity, log and machines' state, and nothing else
 	Name     string           // a member with an empty Dir replaces the member of the same name
 	Address  string           // host:port at which peers reach Handler, over HTTPS

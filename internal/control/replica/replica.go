@@ -6,6 +6,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +63,7 @@ type leaderInfo struct {
 
 // Start opens cfg.Dir, restores the machines and returns at once. Joining and
 // catching up go on in the background, and need Handler to be served.
-func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
+func Start(cfg Config) (*Replica, error) { return start(cfg, cmp.Or(cfg.Files, vfs.Default)) }
 
 func open(cfg Config, fs vfs.FS) (*Replica, error) {
 	r := &Replica{cfg: cfg, fs: fs, failed: make(chan struct{}), links: map[route]*link{}}

@@ -3,14 +3,11 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/platform/dirlock"
-	"example.org/tess/internal/platform/node"
 )
 
 const objectsFolder = "objects"
@@ -33,22 +30,29 @@ func (s *server) open(ctx context.Context) (err error) {
 	for _, d := range s.cfg.Disks {
 		further = append(further, packs.Config{Dir: filepath.Join(d.Dir, objectsFolder), Capacity: d.Size, Log: s.Log, Sync: s.cfg.Sync})
 	}
-	s.disk, err = packs.OpenSet(s.own, further, s.claim, max(s.Directory().Lease(), hungAfter*s.patience()))
+	s.disk, err = packs.OpenSet(s.own, further, (&roster{Node: s.Node}).claim, max(s.Directory().Lease(), hungAfter*s.patience()))
 	return err
 }
 
-// claim locks a further disk. Another grid's objects have the same names as this one's, whose tombstones would delete them.
-func (s *server) claim(dir string) (io.Closer, error) {
-	lock, err := dirlock.Dir(dir)
-	if err == nil {
-		if err = s.MarkAsOwn(dir); err != nil {
-			err = errors.Join(err, lock.Close())
-		}
+// close takes the objects of the store's folder along, if the next start will find another there.
+func (s *server) close() (err error) {
+	defer func() { err = errors.Join(err, s.disk.Close()) }()
+	if !s.Supplanted() {
+		return nil
 	}
-	if errors.Is(err, dirlock.ErrHeld) || errors.Is(err, node.ErrOtherGrid) {
-		err = fmt.Errorf("%w %s: %w", packs.ErrWrongDisk, dir, err)
+	lock, err := dirlock.Dir(s.Dir)
+	if err != nil {
+		return err
 	}
-	return lock, err
+	defer lock.Close()
+	if err := s.own.Leave(); err != nil {
+		s.Log.Warn("cannot close the index", "error", err)
+	}
+	next, err := packs.Open(s.own.Config())
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.own.MoveTo(next), next.Close())
 }
 
 func (s *server) diskProblems() []string {

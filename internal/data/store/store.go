@@ -112,7 +112,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	} else if err != nil {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
-	defer func() { err = errors.Join(err, s.disk.Close()) }()
+	defer func() { err = errors.Join(err, s.close()) }()
 
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
 	s.client.GiveUpAfter, s.client.LeastPatience = 30*time.Second, cfg.LeastPatience

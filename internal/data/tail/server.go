@@ -16,6 +16,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // Folder is where a store keeps the tail.
@@ -26,8 +27,9 @@ const rebaseSilence = 10 * time.Second
 
 // A Server answers the Tail service.
 type Server struct {
-	node *node.Node
-	dir  string
+	node  *node.Node
+	files vfs.FS
+	dir   string
 
 	// These are locks that a caller can give up on, or calls would pile up behind a disk that hangs.
 	using, receiving chan struct{}
@@ -38,7 +40,7 @@ type Server struct {
 
 // Mount adds the service to a store, which must also call Run.
 func Mount(n *node.Node) *Server {
-	s := &Server{node: n, dir: filepath.Join(n.Dir, Folder), using: make(chan struct{}, 1), receiving: make(chan struct{}, 1)}
+	s := &Server{node: n, files: pebbleio.Through(n.Folder), dir: filepath.Join(n.Dir, Folder), using: make(chan struct{}, 1), receiving: make(chan struct{}, 1)}
 	path, h := api.NewTailHandler(s, connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(MaxMessage))
 	n.Handle(path, h, auth.Store, api.Role_ROLE_MATCHMAKER)
 	n.Handle(api.TailRebaseProcedure, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -76,7 +78,7 @@ func (s *Server) use(ctx context.Context, fn func(*Disk) error) error {
 	}
 	defer unlock()
 	if s.disk == nil {
-		disk, err := Open(vfs.Default, s.dir)
+		disk, err := Open(s.files, s.dir)
 		if err != nil {
 			return err
 		}
@@ -160,7 +162,7 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			if ack, err = d.Append(batch...); err != nil {
 				return err
 			}
-			disk, err := vfs.Default.GetDiskUsage(s.dir)
+			disk, err := s.files.GetDiskUsage(s.dir)
 			d.Weigh(ack, int64(disk.AvailBytes), int64(disk.TotalBytes))
 			return err
 		})
@@ -182,7 +184,7 @@ func (s *Server) Rebase(ctx context.Context, in *connect.ClientStream[api.TailPa
 		return nil, err
 	}
 	defer unlock()
-	head, err := Receive(vfs.Default, s.dir, func() (*api.TailPart, error) {
+	head, err := Receive(s.files, s.dir, func() (*api.TailPart, error) {
 		if !in.Receive() {
 			return nil, cmp.Or(in.Err(), io.ErrUnexpectedEOF)
 		}

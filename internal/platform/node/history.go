@@ -104,7 +104,7 @@ func (n *Node) keepHistory(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 		if seen := n.witness.history(); seen != saved {
-			err := durable.WriteFile(filepath.Join(n.Dir, HistoryFile), marshalHistory(seen), 0o600)
+			err := durable.WriteFile(n.Folder.Via(filepath.Join(n.Dir, HistoryFile)), marshalHistory(seen), 0o600)
 			if err == nil { // a disk that fails is reported by those that need it more
 				saved = seen
 			}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/folder"
 )
 
 // leader answers with its mark, and keeps what it was told.
@@ -66,6 +67,11 @@ func TestWhatAServerHasSeenOutlastsARestartUnlessItIsDamaged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		seen := &api.History{Newest: &api.Mark{Group: 1, Term: 2, Index: 9}}
 		n := &Node{Role: api.Role_ROLE_STORE, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), witness: &witness{seen: seen}}
+		var err error
+		if n.Folder, err = folder.Open(n.Dir); err != nil {
+			t.Fatal(err)
+		}
+		defer n.Folder.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		if err := n.keepHistory(ctx); err != nil || !proto.Equal(n.loadHistory(), seen) {

@@ -68,12 +68,14 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 }
 
 // SavedDirectory returns the last directory that the server in dir knew, or nil.
-func SavedDirectory(dir string) *api.Directory {
+func SavedDirectory(dir string) *api.Directory { return savedIdentity(dir).GetGrant().GetDirectory() }
+
+func savedIdentity(dir string) *api.Identity {
 	identity := new(api.Identity)
 	if raw, err := os.ReadFile(filepath.Join(dir, identityFile)); err != nil || !decodeIdentity(raw, identity) {
 		return nil
 	}
-	return identity.Grant.Directory
+	return identity
 }
 
 // decodeIdentity reports whether raw is whole.
@@ -135,6 +137,9 @@ func (n *Node) joinFirst(ctx context.Context, listen string) error {
 		defer stop()
 	}
 	for failures := 1; ; failures++ {
+		if n.Supplanted() {
+			return ErrSupplanted
+		}
 		if err := n.join(ctx); err == nil || dial.Final(err) {
 			return err
 		} else if failures%20 == 10 {
@@ -177,7 +182,7 @@ func (n *Node) Recertify(ca auth.CA) error {
 func (n *Node) keep(identity *api.Identity) error {
 	log := n.Log
 	n.saver.start(func() {
-		if err := SaveIdentity(n.Dir, identity); err != nil {
+		if err := n.Folder.Plain(SaveIdentity(n.Folder.Via(n.Dir), identity)); err != nil {
 			log.Warn("cannot save the identity", "error", err)
 		}
 	})

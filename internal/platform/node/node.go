@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/folder"
 )
 
 // Options are the flags that all servers share.
@@ -39,7 +40,8 @@ type Node struct {
 	Name, Region, Site string
 	Role               api.Role
 	Address            string
-	Dir                string // the role's own, but for the files identity, grid, history and lock
+	Dir                string         // the role's own, but for the files identity, grid, history and lock
+	Folder             *folder.Folder // Dir as it was at the start
 	Log                *slog.Logger
 	Metrics            *prometheus.Registry
 	Keys               *auth.Keyring
@@ -90,6 +92,9 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	if n.lock, err = dirlock.Dir(o.Dir); err != nil {
 		return nil, err
 	}
+	if n.Folder, err = folder.Open(o.Dir); err != nil {
+		return nil, err
+	}
 	if role == api.Role_ROLE_MATCHMAKER || role == api.Role_ROLE_STORE { // their databases cannot be opened without writing
 		if err := awaitRoom(ctx, o.Dir, n.Log); err != nil {
 			return nil, err
@@ -129,6 +134,9 @@ func (n *Node) Close() {
 		n.Control.CloseIdleConnections()
 	}
 	n.saver.wait(time.Minute)
+	if n.Folder != nil && n.saver.stalled() == 0 { // a save that hangs has a path through it
+		n.Folder.Close()
+	}
 	if n.lock != nil {
 		n.lock.Close()
 	}

@@ -19,8 +19,13 @@ const restartPause = time.Second
 // It is for a database that has failed and cannot be closed. To the disk and the grid it is a crash.
 // It returns only if ctx ends first, or if the program cannot be run.
 func (n *Node) Restart(ctx context.Context, why error) error {
-	n.Log.Error("starting again, because it cannot go on", "error", why)
 	n.Listener.Close() // callers turn to another server at once
+	return Restart(ctx, n.Log, why)
+}
+
+// Restart is Node.Restart for a process that has no node, or has closed it.
+func Restart(ctx context.Context, log *slog.Logger, why error) error {
+	log.Error("starting again, because it cannot go on", "error", why)
 	select {
 	case <-ctx.Done():
 		return why

@@ -68,7 +68,7 @@ func (fs *strictFS) OpenDir(name string) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return folder{f, fs.fatal}, nil
+	return strictDir{f, fs.fatal}, nil
 }
 
 func (fs *strictFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
@@ -81,12 +81,12 @@ func (fs *strictFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) 
 
 func (fs *strictFS) Unwrap() vfs.FS { return fs.FS }
 
-type folder struct {
+type strictDir struct {
 	vfs.File
 	fatal func(error)
 }
 
-func (f folder) Sync() error {
+func (f strictDir) Sync() error {
 	if err := f.File.Sync(); err != nil {
 		f.fatal(err)
 	}

@@ -262,9 +262,9 @@ func (s *Store) reclaim(id uint64, gone []Object) error {
 		if id == s.state.Settled {
 			s.closePack()
 		}
-		return os.Remove(s.packPath(id))
+		return s.dir.Remove(packName(id))
 	}
-	pack, err := os.OpenFile(s.packPath(id), os.O_WRONLY, 0)
+	pack, err := s.dir.OpenFile(packName(id), os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/outlier"
 )
@@ -55,18 +56,19 @@ type disk struct {
 	Config
 	claim func(dir string) (io.Closer, error) // nil for the store's own folder, which takes no new objects
 	store atomic.Pointer[Store]               // nil until it is open
-	lock  io.Closer                           // set before store
 
 	busy      sync.Mutex  // opening or probing
 	pardoned  time.Time   // under busy
+	left      bool        // under busy: store's index is closed, since its folder has moved
 	tried     atomic.Bool // it is out of service, and a probe is under way
 	free      atomic.Int64
 	tombstone atomic.Uint64
 	paces     *liveness.Judge // the Set's
 
 	mu      sync.Mutex
-	broken  error // why it is not open, or cannot go on until the process starts again
-	trouble error // as of the last review
+	lock    io.Closer // nil unless it is claimed
+	broken  error     // why it is not open, or cannot go on until the process starts again
+	trouble error     // as of the last review
 	// answering ends when nobody should wait for the disk, and is replaced when they may again.
 	answering context.Context //nolint:containedctx // It is only an event.
 	giveUp    context.CancelCauseFunc
@@ -107,12 +109,15 @@ func OpenSet(own *Store, further []Config, claim func(dir string) (io.Closer, er
 }
 
 func (d *disk) open() (err error) {
+	lock, err := d.claim(filepath.Dir(d.Dir))
 	defer func() {
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.broken = err
+		if d.broken = err; err == nil {
+			d.lock = lock
+		}
 	}()
-	if d.lock, err = d.claim(filepath.Dir(d.Dir)); err != nil {
+	if err != nil {
 		return err
 	}
 	cfg := d.Config
@@ -125,18 +130,51 @@ func (d *disk) open() (err error) {
 	}
 	store, err := Open(cfg)
 	if err != nil {
-		return errors.Join(err, d.lock.Close())
+		return errors.Join(err, lock.Close())
+	}
+	if old := d.store.Load(); old != nil {
+		if err := old.MoveTo(store); err != nil {
+			d.Log.Error("cannot copy all objects from the folder that this disk has replaced", "disk", filepath.Dir(d.Dir), "error", err)
+		}
+		store.losses.Add(old.Losses() + 1)
+		store.rebuilds.Add(old.Rebuilds() + 1)
+		store.removed.Add(old.removed.Load())
 	}
 	d.tombstone.Store(store.LastTombstone())
 	d.store.Store(store)
+	d.left = false
 	return nil
+}
+
+// leave takes a disk out of service until whatever is at its path can be opened. That may be the same files, by way of a new mount.
+func (d *disk) leave(why error) {
+	d.mu.Lock()
+	d.broken, d.left = why, true
+	d.mu.Unlock()
+	_ = d.store.Load().Leave() // the packs are the truth
+	d.unlock()
+}
+
+func (d *disk) unlock() {
+	d.mu.Lock()
+	lock := d.lock
+	d.lock = nil
+	d.mu.Unlock()
+	if lock != nil {
+		lock.Close()
+	}
 }
 
 // probe opens the disk if need be.
 func (d *disk) probe() error {
 	d.busy.Lock()
 	defer d.busy.Unlock()
-	if d.store.Load() == nil {
+	if s := d.store.Load(); s != nil && d.claim != nil && !d.left {
+		if err := s.inPlace(); errors.Is(err, folder.ErrMoved) {
+			d.leave(err)
+		}
+	}
+	if d.store.Load() == nil || d.left {
 		if err := d.open(); err != nil {
 			return err
 		}
@@ -269,9 +307,7 @@ func (s *Set) Probe() (err error) {
 func (s *Set) Close() (err error) {
 	for _, d := range s.disks {
 		_, failure := call(d, func(store *Store) (struct{}, error) {
-			if d.lock != nil {
-				defer d.lock.Close()
-			}
+			defer d.unlock()
 			return struct{}{}, store.Close()
 		})
 		if slices.Contains(s.serving(), d) {

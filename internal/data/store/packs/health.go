@@ -2,13 +2,13 @@ package packs
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -59,15 +59,16 @@ func (s *Store) Probe() error {
 	s.health.probing.Lock()
 	defer s.health.probing.Unlock()
 	defer s.health.begin()()
-	err := s.writeAndRead(filepath.Join(s.path("packs"), "probe"), []byte(rand.Text())) // that folder may be a disk of its own
-	if errors.Is(err, fs.ErrNotExist) {                                                 // only the packs are gone, unless this fails too
-		err = s.writeAndRead(s.path("probe"), []byte(rand.Text()))
+	err := s.writeAndRead("packs/probe", []byte(rand.Text())) // that folder may be a disk of its own
+	if errors.Is(err, fs.ErrNotExist) {                       // only the packs are gone, unless this fails too
+		err = s.writeAndRead("probe", []byte(rand.Text()))
 	}
 	if pebbleio.Shortage(err) {
 		err = nil
 	} else if err != nil {
 		err = fmt.Errorf("its disk fails: %w", err)
 	}
+	err = cmp.Or(err, s.dir.InPlace())
 	s.health.mu.Lock()
 	defer s.health.mu.Unlock()
 	s.health.failed = err
@@ -75,7 +76,7 @@ func (s *Store) Probe() error {
 }
 
 func (s *Store) writeAndRead(path string, data []byte) error {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	f, err := s.dir.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

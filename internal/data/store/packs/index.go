@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
-	"os"
 	"path/filepath"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/pebbleio"
@@ -186,7 +185,7 @@ func (s *Store) rebuild(why error) error {
 		_ = s.index.Close() // it is about to be deleted
 		s.index = nil
 	}
-	if err := os.RemoveAll(s.path("index")); err != nil {
+	if err := s.dir.RemoveAll("index"); err != nil {
 		return err
 	}
 	s.damaged.Store(false)
@@ -203,7 +202,7 @@ func (s *Store) load() error {
 		MemTableSize:       8 << 20,
 		CacheSize:          64 << 20,
 		Logger:             pebbleio.Logger{To: s.cfg.Log, Fatal: s.cfg.Fatal},
-		FS:                 pebbleio.Strict(vfs.Default, s.cfg.Fatal),
+		FS:                 pebbleio.Strict(pebbleio.Through(s.dir), s.cfg.Fatal),
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(pebble.DataCorruptionInfo) { s.damaged.Store(true) },
 			BackgroundError: pebbleio.Retry(s.cfg.Log),
@@ -241,23 +240,34 @@ func (s *Store) readState() error {
 	return nil
 }
 
-func (s *Store) replay() error {
-	folders, err := numbered(s.path("packs"), s.state.Settled/packsPerFolder)
+// eachPack goes through the packs from one on, in order. It calls enter before those of each folder.
+func (s *Store) eachPack(from uint64, enter func(dir string) error, visit func(id uint64) error) error {
+	folders, err := s.numbered("packs", from/packsPerFolder)
 	if err != nil {
 		return err
 	}
 	for _, folder := range folders {
-		dir := filepath.Dir(s.packPath(folder * packsPerFolder))
-		packs, err := numbered(dir, s.state.Settled)
-		if err := errors.Join(err, s.syncPath(dir)); err != nil {
+		dir := filepath.Dir(packName(folder * packsPerFolder))
+		packs, err := s.numbered(dir, from)
+		if err := errors.Join(err, enter(dir)); err != nil {
 			return err
 		}
 		for _, id := range packs {
-			s.state.NextPack = max(s.state.NextPack, id+1)
-			if err := s.replayPack(id); err != nil {
+			if err := visit(id); err != nil {
 				return err
 			}
 		}
+	}
+	return nil
+}
+
+func (s *Store) replay() error {
+	err := s.eachPack(s.state.Settled, s.syncFolder, func(id uint64) error {
+		s.state.NextPack = max(s.state.NextPack, id+1)
+		return s.replayPack(id)
+	})
+	if err != nil {
+		return err
 	}
 	s.state.Settled = s.state.NextPack
 	c := s.begin()
@@ -265,12 +275,12 @@ func (s *Store) replay() error {
 	for _, o := range dropped { // the first release did not mark their packs
 		_ = c.Set(packKey(o), nil, nil)
 	}
-	return errors.Join(err, s.syncPath(s.path("packs")), s.apply(c))
+	return errors.Join(err, s.syncFolder("packs"), s.apply(c))
 }
 
 // numbered lists, in order, the names in dir that are hexadecimal numbers of at least from.
-func numbered(dir string, from uint64) ([]uint64, error) {
-	entries, err := os.ReadDir(dir)
+func (s *Store) numbered(dir string, from uint64) ([]uint64, error) {
+	entries, err := fs.ReadDir(s.dir.FS(), dir)
 	var numbers []uint64
 	for _, e := range entries {
 		if n, err := strconv.ParseUint(e.Name(), 16, 64); err == nil && n >= from {
@@ -281,7 +291,7 @@ func numbered(dir string, from uint64) ([]uint64, error) {
 }
 
 func (s *Store) replayPack(id uint64) error {
-	pack, err := os.Open(s.packPath(id))
+	pack, err := s.dir.Open(packName(id))
 	if err != nil {
 		return err
 	}

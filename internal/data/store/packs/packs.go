@@ -19,12 +19,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/diskturns"
+	"example.org/tess/internal/platform/durable"
+	"example.org/tess/internal/platform/folder"
 	"example.org/tess/internal/platform/pebbleio"
 )
 
@@ -71,6 +72,7 @@ type Config struct {
 // Store is safe for concurrent use.
 type Store struct {
 	cfg Config
+	dir *folder.Folder // all its files are reached through this, since cfg.Dir may come to be another disk's
 
 	// life is held for reading around every use of index, and for writing to
 	// close or rebuild it. It is taken before mu.
@@ -104,25 +106,36 @@ func Open(cfg Config) (*Store, error) {
 		cfg.Sync = (*os.File).Sync
 	}
 	s := &Store{cfg: cfg, reads: diskturns.New(), writes: diskturns.New()}
-	err := os.MkdirAll(s.path("packs"), 0o700)
+	err := durable.MkdirAll(cfg.Dir, 0o700)
+	if err == nil {
+		s.dir, err = folder.Open(cfg.Dir)
+	}
 	if err != nil {
 		return nil, err
 	}
-	err = errors.Join(os.RemoveAll(s.path("incoming")), os.Mkdir(s.path("incoming"), 0o700),
-		s.syncPath(cfg.Dir), s.syncPath(filepath.Dir(cfg.Dir)))
+	err = errors.Join(s.dir.MkdirAll("packs", 0o700), s.dir.RemoveAll("incoming"), s.dir.Mkdir("incoming", 0o700), s.syncFolder("."))
 	if err == nil {
 		if err = s.load(); err != nil && !pebbleio.Shortage(err) { // a rebuild reads every object, and would fail alike
 			err = s.rebuild(err)
 		}
 	}
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, s.dir.Close())
 	}
 	return s, nil
 }
 
 // Close waits for the writes under way.
 func (s *Store) Close() error {
+	defer s.dir.Close()
+	return s.Leave()
+}
+
+// Config returns what the store was opened with.
+func (s *Store) Config() Config { return s.cfg }
+
+// Leave is Close, but that MoveTo may follow.
+func (s *Store) Leave() error {
 	s.life.Lock()
 	defer s.life.Unlock()
 	s.closePack()
@@ -183,7 +196,7 @@ func (s *Store) Open(id ID) (*Reader, error) {
 func (s *Store) openPack(id uint64) (*os.File, error) {
 	defer s.reads.Hold()()
 	defer s.health.begin()()
-	return os.Open(s.packPath(id))
+	return s.dir.Open(packName(id))
 }
 
 func (s *Store) section(pack *os.File, o Object) *io.SectionReader {
@@ -232,7 +245,7 @@ func (u Usage) BelowReserve() int64 {
 
 // Usage leaves a reserve of the disk out of Free, for the index.
 func (s *Store) Usage() (Usage, error) {
-	disk, err := vfs.Default.GetDiskUsage(s.cfg.Dir)
+	disk, err := pebbleio.Through(s.dir).GetDiskUsage(s.cfg.Dir)
 	if err != nil {
 		return Usage{}, err
 	}
@@ -252,12 +265,14 @@ func (s *Store) path(name string) string { return filepath.Join(s.cfg.Dir, name)
 
 const packsPerFolder = 4096
 
-func (s *Store) packPath(id uint64) string {
-	return filepath.Join(s.cfg.Dir, "packs", fmt.Sprintf("%08x", id/packsPerFolder), fmt.Sprintf("%011x", id))
+func (s *Store) packPath(id uint64) string { return s.path(packName(id)) }
+
+func packName(id uint64) string {
+	return filepath.Join("packs", fmt.Sprintf("%08x", id/packsPerFolder), fmt.Sprintf("%011x", id))
 }
 
-func (s *Store) syncPath(path string) error {
-	f, err := os.Open(path)
+func (s *Store) syncFolder(name string) error {
+	f, err := s.dir.Open(name)
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package packs
 import (
 	"bufio"
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/diskturns"
@@ -78,7 +81,7 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 			_, _ = pack.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
 			return m.Copy(pack, r)
 		})
-		defer os.Remove(w.file) // already gone if it was kept
+		defer func() { _ = s.dir.Remove(w.file) }() // already gone if it was kept
 	}
 	if err == nil {
 		err = s.commit(w)
@@ -92,7 +95,8 @@ func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 // receive returns the name of a new file that has been filled and synced. The caller removes it.
 func (s *Store) receive(fill func(io.Writer) error) (string, error) {
 	give := s.writes.Hold()
-	f, err := os.CreateTemp(s.path("incoming"), "")
+	name := filepath.Join("incoming", rand.Text())
+	f, err := s.dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	give()
 	if err != nil {
 		return "", err
@@ -100,13 +104,13 @@ func (s *Store) receive(fill func(io.Writer) error) (string, error) {
 	defer f.Close()
 	out := bufio.NewWriterSize(&flushingFile{file: f, turns: s.writes}, 256<<10)
 	if err := fill(out); err != nil {
-		return f.Name(), err
+		return name, err
 	}
 	if err := out.Flush(); err != nil {
-		return f.Name(), err
+		return name, err
 	}
 	defer s.writes.Hold()()
-	return f.Name(), s.cfg.Sync(f)
+	return name, s.cfg.Sync(f)
 }
 
 // Sample takes bytes as fast as Put would, and keeps none. It leaves a few off the disk, since an object's one sync is no measure of its bytes.
@@ -120,7 +124,7 @@ func (s *Store) Sample(r io.Reader) error {
 		_, err := io.Copy(w, r)
 		return err
 	})
-	return errors.Join(err, os.Remove(name))
+	return errors.Join(err, s.dir.Remove(name))
 }
 
 // A flushingFile keeps the disk at work while the bytes arrive.
@@ -206,7 +210,7 @@ func (s *Store) commitGroup(group []*write) error {
 			s.buf = append(s.buf, w.data...)
 		} else {
 			w.offset = headerSize(w.Key)
-			w.pack, w.err = s.newPack(func(path string) error { return os.Rename(w.file, path) })
+			w.pack, w.err = s.newPack(func(path string) error { return s.dir.Rename(w.file, path) })
 		}
 		if w.err == nil {
 			c.add(w.Object)
@@ -226,7 +230,7 @@ func (s *Store) commitGroup(group []*write) error {
 		}
 		s.openSize += int64(len(s.buf))
 	}
-	return s.apply(c)
+	return errors.Join(s.apply(c), s.dir.InPlace()) // no receipt for what the next start would not find
 }
 
 // wants reports whether w is both allowed and new.
@@ -258,7 +262,7 @@ func (s *Store) readyPack() error {
 	}
 	s.closePack()
 	id, err := s.newPack(func(path string) (err error) {
-		s.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		s.open, err = s.dir.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		return err
 	})
 	if err != nil {
@@ -279,12 +283,14 @@ func (s *Store) closePack() {
 
 // newPack has place put a file at the next pack's path, and makes its name durable.
 func (s *Store) newPack(place func(path string) error) (uint64, error) {
-	id := s.state.NextPack
-	s.state.NextPack++
-	path := s.packPath(id)
-	if err := os.Mkdir(filepath.Dir(path), 0o700); err == nil {
-		if err := s.syncPath(s.path("packs")); err != nil {
-			return 0, errors.Join(err, os.Remove(filepath.Dir(path)))
+	id, err := s.unusedPack()
+	if err != nil {
+		return 0, err
+	}
+	path := packName(id)
+	if err := s.dir.Mkdir(filepath.Dir(path), 0o700); err == nil {
+		if err := s.syncFolder("packs"); err != nil {
+			return 0, errors.Join(err, s.dir.Remove(filepath.Dir(path)))
 		}
 	} else if !errors.Is(err, fs.ErrExist) {
 		return 0, err
@@ -292,5 +298,19 @@ func (s *Store) newPack(place func(path string) error) (uint64, error) {
 	if err := place(path); err != nil {
 		return 0, err
 	}
-	return id, s.syncPath(filepath.Dir(path))
+	return id, s.syncFolder(filepath.Dir(path))
+}
+
+// unusedPack passes over packs that somebody has put back since the start, and leaves them to Rescan.
+func (s *Store) unusedPack() (uint64, error) {
+	for {
+		id := s.state.NextPack
+		s.state.NextPack++
+		if _, err := s.dir.Lstat(packName(id)); err != nil {
+			return id, ignore(err, fs.ErrNotExist)
+		}
+		if err := s.index.Set(unscannedKey(id), nil, pebble.NoSync); err != nil {
+			return 0, err
+		}
+	}
 }

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"encoding/json"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.org/tess/internal/platform/waittest"
+)
+
+// A disk is away while the store starts, comes late, goes while the store runs, and returns. The other store is then lost.
+func TestADiskThatComesAndGoesKeepsEveryObject(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	dir, aside := r.many.disks[0].Dir, waittest.QuietDir(t)
+	disk, under := filepath.Join(aside, "disk"), filepath.Join(aside, "under")
+	r.many.stop()
+	check(t, os.Rename(dir, disk))
+	r.start(r.many)
+	r.all = append(r.all, r.putMany(3, 50)...)
+	r.wipe(r.other)
+
+	check(t, os.Rename(dir, under))
+	r.awaitProblem(true)
+	for range 2 {
+		check(t, os.Rename(disk, dir))
+		r.awaitProblem(false)
+		r.awaitCopies(1, r.all)
+		check(t, os.Rename(dir, disk))
+		r.awaitProblem(true)
+	}
+	r.many.stop()
+	check(t, os.Rename(disk, dir))
+	r.start(r.many)
+	r.mustRead(r.all)
+}
+
+func TestNothingIsWrittenWhereADiskIsNotMounted(t *testing.T) {
+	t.Parallel()
+	r := newRack(t)
+	dir, disk := r.many.disks[0].Dir, filepath.Join(waittest.QuietDir(t), "disk")
+	r.many.stop()
+	mounted, err := json.Marshal(place{diskID(dir), dir})
+	check(t, errors.Join(err, os.WriteFile((&roster{Node: r.many.Node}).path(dir), mounted, 0o600), os.Rename(dir, disk), os.Mkdir(dir, 0o700)))
+	r.start(r.many)
+	r.awaitProblem(true)
+	r.all = append(r.all, r.putMany(3, 20)...)
+	check(t, os.Remove(dir)) // so it is empty
+	check(t, os.Rename(disk, dir))
+	r.awaitProblem(false)
+	r.other.stop()
+	r.mustRead(r.all)
+}

@@ -1,0 +1,8 @@
+package folder
+
+import (
+	"fmt"
+	"os"
+)
+
+func pathTo(dir *os.File) string { return fmt.Sprint("/proc/self/fd/", dir.Fd()) }
