@@ -101,7 +101,9 @@ func (x *TailPoint) GetRun() uint64 {
 }
 
 type TailRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For Look: first see whether a leader is at work, and hang up on one that is not, whose last entries could still be on their way.
+	Settle        bool `protobuf:"varint,1,opt,name=settle,proto3" json:"settle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,6 +138,13 @@ func (*TailRequest) Descriptor() ([]byte, []int) {
 	return file_api_tail_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *TailRequest) GetSettle() bool {
+	if x != nil {
+		return x.Settle
+	}
+	return false
+}
+
 type TailStanding struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -145,6 +154,7 @@ type TailStanding struct {
 	Last          *TailPoint             `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
 	Certain       *TailPoint             `protobuf:"bytes,6,opt,name=certain,proto3" json:"certain,omitempty"`     // the newest that it holds and knows to be committed
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"` // only the epoch and the stores
+	Led           bool                   `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`            // for settle: a leader is at work
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +236,13 @@ func (x *TailStanding) GetDirectory() *Directory {
 		return x.Directory
 	}
 	return nil
+}
+
+func (x *TailStanding) GetLed() bool {
+	if x != nil {
+		return x.Led
+	}
+	return false
 }
 
 type TailEntry struct {
@@ -504,8 +521,9 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05group\x18\x02 \x01(\x06R\x05group\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
-	"\x03run\x18\x05 \x01(\x06R\x03run\"\r\n" +
-	"\vTailRequest\"\xb0\x02\n" +
+	"\x03run\x18\x05 \x01(\x06R\x03run\"%\n" +
+	"\vTailRequest\x12\x16\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xc2\x02\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -513,7 +531,8 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x04base\x18\x04 \x01(\v2\x12.tess.v1.TailPointR\x04base\x12&\n" +
 	"\x04last\x18\x05 \x01(\v2\x12.tess.v1.TailPointR\x04last\x12,\n" +
 	"\acertain\x18\x06 \x01(\v2\x12.tess.v1.TailPointR\acertain\x120\n" +
-	"\tdirectory\x18\a \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"7\n" +
+	"\tdirectory\x18\a \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x10\n" +
+	"\x03led\x18\b \x01(\bR\x03led\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xef\x01\n" +

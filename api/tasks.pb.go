@@ -5090,6 +5090,7 @@ func (x *EndedResponse) GetJobs() []*AttemptID {
 type DropCopiesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Copies        []*SurplusCopy         `protobuf:"bytes,1,rep,name=copies,proto3" json:"copies,omitempty"`
+	Objects       []string               `protobuf:"bytes,2,rep,name=objects,proto3" json:"objects,omitempty"` // whose homes the caller wants to know
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5127,6 +5128,13 @@ func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
 	if x != nil {
 		return x.Copies
+	}
+	return nil
+}
+
+func (x *DropCopiesRequest) GetObjects() []string {
+	if x != nil {
+		return x.Objects
 	}
 	return nil
 }
@@ -5185,6 +5193,7 @@ func (x *SurplusCopy) GetKeepers() []string {
 
 type DropCopiesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Homes         map[string]string      `protobuf:"bytes,1,rep,name=homes,proto3" json:"homes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by object, the region in which it belongs, or "" for the centre; none if the log does not say yet
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5217,6 +5226,13 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
 	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *DropCopiesResponse) GetHomes() map[string]string {
+	if x != nil {
+		return x.Homes
+	}
+	return nil
 }
 
 type TombstonesRequest struct {
@@ -5821,13 +5837,19 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fEndedRequest\x12&\n" +
 	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"7\n" +
 	"\rEndedResponse\x12&\n" +
-	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"A\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"[\n" +
 	"\x11DropCopiesRequest\x12,\n" +
-	"\x06copies\x18\x01 \x03(\v2\x14.tess.v1.SurplusCopyR\x06copies\"?\n" +
+	"\x06copies\x18\x01 \x03(\v2\x14.tess.v1.SurplusCopyR\x06copies\x12\x18\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"?\n" +
 	"\vSurplusCopy\x12\x16\n" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12\x18\n" +
-	"\akeepers\x18\x02 \x03(\tR\akeepers\"\x14\n" +
-	"\x12DropCopiesResponse\"@\n" +
+	"\akeepers\x18\x02 \x03(\tR\akeepers\"\x8c\x01\n" +
+	"\x12DropCopiesResponse\x12<\n" +
+	"\x05homes\x18\x01 \x03(\v2&.tess.v1.DropCopiesResponse.HomesEntryR\x05homes\x1a8\n" +
+	"\n" +
+	"HomesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"@\n" +
 	"\x11TombstonesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x15\n" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
@@ -5883,7 +5905,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -5968,171 +5990,173 @@ var file_api_tasks_proto_goTypes = []any{
 	nil,                          // 80: tess.v1.FindAliasesResponse.RefusedEntry
 	nil,                          // 81: tess.v1.ShowDatasetResponse.WarmBytesEntry
 	nil,                          // 82: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 83: tess.v1.Program
-	(*Needs)(nil),                // 84: tess.v1.Needs
-	(*Keeping)(nil),              // 85: tess.v1.Keeping
-	(*Stored)(nil),               // 86: tess.v1.Stored
-	(*Manifest)(nil),             // 87: tess.v1.Manifest
-	(*Node)(nil),                 // 88: tess.v1.Node
-	(*Binding)(nil),              // 89: tess.v1.Binding
-	(*Directory)(nil),            // 90: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 91: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 92: tess.v1.Expiry
-	(*AttemptID)(nil),            // 93: tess.v1.AttemptID
-	(*Part)(nil),                 // 94: tess.v1.Part
-	(Outcome)(0),                 // 95: tess.v1.Outcome
-	(*Usage)(nil),                // 96: tess.v1.Usage
-	(Cause)(0),                   // 97: tess.v1.Cause
-	(*File)(nil),                 // 98: tess.v1.File
-	(*Input)(nil),                // 99: tess.v1.Input
+	nil,                          // 83: tess.v1.DropCopiesResponse.HomesEntry
+	(*Program)(nil),              // 84: tess.v1.Program
+	(*Needs)(nil),                // 85: tess.v1.Needs
+	(*Keeping)(nil),              // 86: tess.v1.Keeping
+	(*Stored)(nil),               // 87: tess.v1.Stored
+	(*Manifest)(nil),             // 88: tess.v1.Manifest
+	(*Node)(nil),                 // 89: tess.v1.Node
+	(*Binding)(nil),              // 90: tess.v1.Binding
+	(*Directory)(nil),            // 91: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 92: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 93: tess.v1.Expiry
+	(*AttemptID)(nil),            // 94: tess.v1.AttemptID
+	(*Part)(nil),                 // 95: tess.v1.Part
+	(Outcome)(0),                 // 96: tess.v1.Outcome
+	(*Usage)(nil),                // 97: tess.v1.Usage
+	(Cause)(0),                   // 98: tess.v1.Cause
+	(*File)(nil),                 // 99: tess.v1.File
+	(*Input)(nil),                // 100: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	83,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	84,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	84,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	85,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	85,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	86,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
-	84,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	85,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
 	69,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
 	70,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	86,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	87,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	87,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	88,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
 	71,  // 14: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
-	88,  // 15: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	89,  // 15: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 16: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 17: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 18: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 19: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 20: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
 	72,  // 21: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	89,  // 22: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	90,  // 22: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 23: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	84,  // 24: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	85,  // 24: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 25: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 26: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
 	73,  // 27: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	85,  // 28: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	89,  // 29: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	90,  // 30: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	91,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	92,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	86,  // 28: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	90,  // 29: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	91,  // 30: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	92,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	93,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	19,  // 33: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	24,  // 34: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	88,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	89,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
 	74,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	75,  // 37: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	88,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	89,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
 	26,  // 39: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
 	76,  // 40: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	32,  // 41: tess.v1.Job.skipped:type_name -> tess.v1.Omission
 	77,  // 42: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
 	25,  // 43: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	93,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	94,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	93,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	95,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	96,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	86,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	97,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	94,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	95,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	94,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	96,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	97,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	87,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	98,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	19,  // 51: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,   // 52: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	4,   // 53: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	88,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	89,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	29,  // 55: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	31,  // 56: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	32,  // 57: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
 	30,  // 58: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	84,  // 59: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	85,  // 59: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	4,   // 60: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	39,  // 61: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	42,  // 62: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	93,  // 63: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	98,  // 64: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	94,  // 63: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	99,  // 64: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	4,   // 65: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	98,  // 66: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	99,  // 66: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
 	78,  // 67: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
 	79,  // 68: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	98,  // 69: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	99,  // 69: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
 	80,  // 70: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	98,  // 71: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	98,  // 72: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	99,  // 71: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	99,  // 72: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
 	44,  // 73: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	44,  // 74: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
 	81,  // 75: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	98,  // 76: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	99,  // 77: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	90,  // 78: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	99,  // 76: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	100, // 77: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	91,  // 78: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
 	82,  // 79: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	93,  // 80: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	93,  // 81: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	94,  // 80: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	94,  // 81: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
 	65,  // 82: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	5,   // 83: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 84: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 85: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 86: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 87: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 88: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 89: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 90: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 91: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 92: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 93: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	33,  // 94: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	35,  // 95: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	37,  // 96: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	40,  // 97: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	43,  // 98: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	47,  // 99: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45,  // 100: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	50,  // 101: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	48,  // 102: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	52,  // 103: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	54,  // 104: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	56,  // 105: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	46,  // 106: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	58,  // 107: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	60,  // 108: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	67,  // 109: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	64,  // 110: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	62,  // 111: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 112: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 113: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 114: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 115: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 116: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 117: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 118: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 119: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 120: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 121: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 122: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	34,  // 123: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	36,  // 124: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	38,  // 125: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	41,  // 126: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	44,  // 127: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	44,  // 128: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	55,  // 129: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	51,  // 130: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	49,  // 131: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	53,  // 132: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	55,  // 133: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	57,  // 134: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	44,  // 135: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	59,  // 136: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	61,  // 137: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	68,  // 138: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	66,  // 139: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	63,  // 140: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	112, // [112:141] is the sub-list for method output_type
-	83,  // [83:112] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	83,  // 83: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 84: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 85: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 86: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 87: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 88: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 89: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 90: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 91: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 92: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 93: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 94: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	33,  // 95: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	35,  // 96: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	37,  // 97: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	40,  // 98: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	43,  // 99: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	47,  // 100: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	45,  // 101: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	50,  // 102: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	48,  // 103: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	52,  // 104: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	54,  // 105: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	56,  // 106: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	46,  // 107: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	58,  // 108: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	60,  // 109: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	67,  // 110: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	64,  // 111: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	62,  // 112: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 113: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 114: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 115: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 116: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 117: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 118: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 119: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 120: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 121: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 122: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 123: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	34,  // 124: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	36,  // 125: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	38,  // 126: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	41,  // 127: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	44,  // 128: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	44,  // 129: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	55,  // 130: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	51,  // 131: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	49,  // 132: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	53,  // 133: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	55,  // 134: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	57,  // 135: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	44,  // 136: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	59,  // 137: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	61,  // 138: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	68,  // 139: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	66,  // 140: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	63,  // 141: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	113, // [113:142] is the sub-list for method output_type
+	84,  // [84:113] is the sub-list for method input_type
+	84,  // [84:84] is the sub-list for extension type_name
+	84,  // [84:84] is the sub-list for extension extendee
+	0,   // [0:84] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6156,7 +6180,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   83,
+			NumMessages:   84,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
