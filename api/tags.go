@@ -18,6 +18,8 @@ const (
 	SafeguardsTag = ownTag + "safeguards"
 	// NightsTag is likewise on those of release 0.7 and later.
 	NightsTag = ownTag + "nights"
+	// MendedTag is likewise on those of the releases after 0.7.
+	MendedTag = ownTag + "mended"
 	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
 	// FuseTag is on those whose files can fetch what is read. The others copy the inputs of STREAM_AS_FILE whole.
@@ -29,7 +31,7 @@ const (
 )
 
 // BuildTags are on every pilot of this build, whatever its machine.
-func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag} }
+func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag} }
 
 // IsBuildTag reports whether a tag is one of those.
 func IsBuildTag(tag string) bool { return slices.Contains(BuildTags(), tag) }
@@ -57,5 +59,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, NightsTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, NightsTag, MendedTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
 }

@@ -35,7 +35,7 @@ type Makers struct {
 }
 
 // Reusable returns the attempt that committed the job, and who made its output. The attempt is nil if the output has
-// left the stores, or if it is not known that all who made it still have the grid's trust.
+// left the stores, or if it is not known that all who made it still have the grid's trust, and are of a sound release.
 func (j *Job) Reusable(revoked []string) (winner *api.Attempt, m Makers) {
 	if j.Output() == nil || j.History.GetDropped() || len(j.Earlier) >= maxRuns { // a full history may have forgotten some
 		return nil, m
@@ -53,7 +53,7 @@ func (j *Job) Reusable(revoked []string) (winner *api.Attempt, m Makers) {
 	}
 	slices.Sort(m.Tokens)
 	m.Tokens = slices.Compact(m.Tokens)
-	if slices.ContainsFunc(m.Tokens, func(token string) bool { return token == "" || slices.Contains(revoked, token) }) {
+	if !winner.GetUsage().GetVetted() || slices.ContainsFunc(m.Tokens, func(token string) bool { return token == "" || slices.Contains(revoked, token) }) {
 		return nil, m
 	}
 	return winner, m

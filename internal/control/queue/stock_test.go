@@ -40,7 +40,7 @@ func TestAJobThatAHandoutMayHaveResumedIsNotReused(t *testing.T) {
 		id := api.NewHandout(&api.AttemptID{Task: task, Attempt: 1}, 7)
 		run := bindOp(id, 1).GetBind()
 		run.Token = "sound"
-		m.do(batchCommand(0, &Op{Adopt: &Adopt{Run: run, Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 1)}}}))
+		m.do(batchCommand(0, &Op{Adopt: &Adopt{Run: run, Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 1), Usage: &api.Usage{Vetted: true}}}}))
 		j := m.job(task, 0)
 		if winner, _ := j.Reusable([]string{"revoked"}); j.State != Committed || (winner != nil) != want {
 			t.Errorf("with %v the job is %s, and reusable: %v", program, j.State, winner != nil)

@@ -17,10 +17,11 @@ import (
 // A grid is a queue on which jobs commit at once.
 type grid struct {
 	testing.TB
-	db      *pebble.DB
-	queue   *queue.Queue
-	revoked []string
-	run     *queue.Run // what the next attempts are bound with
+	db        *pebble.DB
+	queue     *queue.Queue
+	revoked   []string
+	run       *queue.Run // what the next attempts are bound with
+	oldPilots bool
 }
 
 func newGrid(t testing.TB) *grid {
@@ -123,7 +124,7 @@ func (g *grid) commit(info *queue.Info, plans []*queue.Plan) uint64 {
 		attempt := &api.AttemptID{Task: id, Job: plan.GetJob(), Attempt: 1}
 		batch.Ops = append(batch.Ops,
 			&queue.Op{Bind: &queue.Run{Attempt: &api.Attempt{Id: attempt}, Token: g.run.GetToken(), Personal: g.run.GetPersonal()}},
-			&queue.Op{Report: &api.Report{Id: attempt, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: &api.Stored{Object: api.AttemptObject(attempt)}, Usage: &api.Usage{KeptSteps: true}}})
+			&queue.Op{Report: &api.Report{Id: attempt, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: &api.Stored{Object: api.AttemptObject(attempt)}, Usage: &api.Usage{KeptSteps: true, Vetted: !g.oldPilots}}})
 	}
 	g.do(&queue.Command{Kind: &queue.Command_Batch{Batch: batch}})
 	return id
@@ -271,4 +272,14 @@ func BenchmarkPlan(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestWhatAPilotOfRelease07MadeIsNotReused(t *testing.T) {
+	g := newGrid(t)
+	g.oldPilots = true
+	g.commit(task("ada"), g.jobs("ab"))
+	g.want("|", task("ada"), "ab a")
+	g.oldPilots = false
+	g.commit(task("ada"), g.jobs("ab"))
+	g.want("0-2=2.0:0!", task("ada"), "ab")
 }

@@ -51,6 +51,7 @@ func (r *reusing) load(ctx context.Context) error {
 	if len(r.offers()) == 0 {
 		return nil
 	}
+	r.a.progress.Unvetted = !r.vetted()
 	end, _ := r.a.span.Limit()
 	return r.a.waitFor(ctx, func(ctx context.Context) (err error) {
 		r.runs, err = r.loader().Runs(ctx, r.offers(), r.a.progress.Next(), end)
@@ -124,9 +125,14 @@ func (r *reusing) pack(files []outputs.File) (_ *parcel.Parcel, err error) {
 	return r.a.pack(slices.Concat(files, r.hidden), []byte(parcel.HidingNote))
 }
 
+// vetted reports whether the job's work may be reused in its turn. A leader of release 0.7 offers work that may not.
+func (r *reusing) vetted() bool {
+	return !r.a.progress.Unvetted && !slices.ContainsFunc(r.offers(), func(o *api.Offer) bool { return !o.GetVetted() })
+}
+
 // describe says what a job that has been packed took from others, and whether it keeps its steps.
 func (r *reusing) describe(u *api.Usage) {
-	u.KeptSteps = len(r.hidden) > 0
+	u.KeptSteps, u.Vetted = len(r.hidden) > 0, r.vetted()
 	if r.whole != nil {
 		u.Reused = []*api.Reused{r.whole}
 		return

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/sameness"
 	"example.org/tess/internal/site/job/fault"
 	"example.org/tess/internal/site/job/outputs"
 	"example.org/tess/internal/site/job/plan"
@@ -99,9 +100,9 @@ func (a *Attempt) startsAgain() (started func()) {
 }
 
 // residentKey is the same for two attempts only if they would start the same program in the same way.
+// It is that of their bindings, and what this machine has made of them.
 func (a *Attempt) residentKey() string {
-	key := fmt.Sprintf("%q %q %q %q %q %v %p %d", a.plan.Words, a.b.GetDataset(), a.b.GetLabels(), a.b.GetMeta(), plan.ForResident(a.env),
-		a.setup.tenant, a.setup.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
+	key := fmt.Sprintf("%x %q %v %p", sameness.Of(sameness.Process).Add(a.b).Key(), plan.ForResident(a.env), a.setup.tenant, a.setup.bundle)
 	if len(a.b.GetInputs()) > 0 && !a.plan.Listed.PerInput {
 		return key + a.spool.Dir // its arguments name this attempt's inputs
 	}

@@ -19,7 +19,9 @@ type Progress struct {
 	Exited bool
 	// Resumed is set once the program has started from a state that the logs may not match.
 	Resumed bool
-	Stale   []outputs.File // earlier states, which a save in flight may still read
+	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it. Such work is not reused.
+	Unvetted bool
+	Stale    []outputs.File // earlier states, which a save in flight may still read
 }
 
 // Finished is a run of the program to its end. It covers the steps from the end of the one before it.

@@ -17,7 +17,7 @@ func TestASaveOfTheFirstFormatIsRead(t *testing.T) {
 func TestANoteHoldsOnlyWhatItsFormatNames(t *testing.T) {
 	done := Finished{End: 2, Idle: new(false), Printed: [2]int64{3, 4}, Ran: 5, Outputs: []outputs.File{{Name: "out", Data: []byte("x")}}}
 	p, err := (&Save{Progress: Progress{Done: []Finished{done}, Ran: 6}}).Parcel(nil)
-	const want = `{"version":3,"steps":1,"ran_ns":6,"runs":[{"end":2,"idle":false,"printed":[3,4],"ran_ns":5}]}`
+	const want = `{"version":3,"steps":1,"ran_ns":6,"runs":[{"end":2,"idle":false,"printed":[3,4],"ran_ns":5}],"vetted":true}`
 	if err != nil || string(p.Note) != want {
 		t.Errorf("got %s, %v", p.Note, err)
 	}

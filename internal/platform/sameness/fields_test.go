@@ -1,4 +1,4 @@
-package reuse
+package sameness
 
 import (
 	"reflect"
@@ -40,7 +40,7 @@ func TestEveryFieldIsClassified(t *testing.T) {
 	for _, m := range messages {
 		for _, f := range fieldsOf(m) {
 			if _, listed := classOf(f); !listed {
-				t.Errorf("can %s change what a step makes? Say so in fields.go", f.FullName())
+				t.Errorf("can %s change what a step makes, and does a program that stays up keep it? Say so in fields.go", f.FullName())
 			}
 		}
 	}
@@ -85,12 +85,12 @@ func TestAKeyChangesWithEveryFieldThatIsNotIgnored(t *testing.T) {
 	messages := keyedMessages()
 	messages["unlisted"] = new(api.Usage).ProtoReflect().Descriptor()
 	for _, m := range messages {
-		for _, level := range []class{step, join} {
-			keyOf := func(m proto.Message) key { return (&hasher{level: level}).add(m).key() }
+		for _, scope := range []Scope{Step, Job, Process} {
+			keyOf := func(m proto.Message) Key { return Of(scope).Add(m).Key() }
 			empty := dynamicpb.NewMessage(m)
 			for _, f := range fieldsOf(m) {
-				if changed := keyOf(withOnly(f.FieldDescriptor)) != keyOf(empty); changed != (f.class <= level) {
-					t.Errorf("%s, of class %d, in a key of level %d: changed is %t", f.FullName(), f.class, level, changed)
+				if changed := keyOf(withOnly(f.FieldDescriptor)) != keyOf(empty); changed != (f.class&scope != 0) {
+					t.Errorf("%s, of class %d, in a key of scope %d: changed is %t", f.FullName(), f.class, scope, changed)
 				}
 			}
 			later := dynamicpb.NewMessage(m)
@@ -103,7 +103,7 @@ func TestAKeyChangesWithEveryFieldThatIsNotIgnored(t *testing.T) {
 }
 
 func TestKeysTellApartWhatOnlyRunsTogetherAlike(t *testing.T) {
-	seen := map[key]*api.Program{}
+	seen := map[Key]*api.Program{}
 	for _, p := range []*api.Program{
 		{Command: []string{"ab", "c"}},
 		{Command: []string{"a", "bc"}},
@@ -113,7 +113,7 @@ func TestKeysTellApartWhatOnlyRunsTogetherAlike(t *testing.T) {
 		{Sample: 0.1},
 		{Sample: 0.1000000000000001},
 	} {
-		k := new(hasher).add(p).key()
+		k := Of(Step).Add(p).Key()
 		if seen[k] != nil {
 			t.Errorf("%v and %v have one key", seen[k], p)
 		}
