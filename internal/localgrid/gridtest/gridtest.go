@@ -48,8 +48,12 @@ var built = sync.OnceValues(func() ([]byte, error) { //nolint:gochecknoglobals /
 })
 
 // Build returns the path of a tess binary built from this checkout. Go keeps it in its build cache.
+// TESS_TEST_PROGRAM names another, such as one built with -race.
 func Build(t testing.TB) string {
 	t.Helper()
+	if program := os.Getenv("TESS_TEST_PROGRAM"); program != "" {
+		return program
+	}
 	out, err := built()
 	if err != nil {
 		t.Fatal(err)
