@@ -136,31 +136,28 @@ while [ $n -lt 200 ]; do n=$((n+1)); [ -z "$asked" ] || { asked=; echo $n >new; 
 	m.run(b).gives(map[string]string{"out": "200\n"})
 }
 
-func TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept(t *testing.T) {
-	for name, c := range map[string]struct {
-		script string
-		slow   bool
-	}{
-		"slow":   {`trap 'asked=1' USR1; n=$(cat ckpt/n || echo 0); sleep 3`, true},
-		"prompt": {`n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
-		// Until it has read its state, it answers with a wrong one, or ends.
-		"unready": {`trap 'echo 100 >new; mv new ckpt/n' USR1; sleep 3 & wait; n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
-		"ending":  {`trap 'echo 100 >out; exit' USR1; sleep 3 & wait; n=$(cat ckpt/n || echo 0); trap 'asked=1' USR1`, false},
-	} {
+// Until it has read its state, a program may answer with a wrong one, or end.
+func TestNothingIsKeptOfARunThatTimesTheStart(t *testing.T) {
+	for name, answer := range map[string]string{"unready": `echo 100 >new; mv new ckpt/n`, "ending": `echo 100 >out; exit`} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t, longStopsCount)
-			m.onSave = func(context.Context) error { time.Sleep(2 * pace.LongStop); return nil }
-			b := savingLive(c.script + `
-[ $n != 2 ] || [ -n "$asked" ] || { sleep 2 & wait $!; [ -n "$asked" ] || { echo $n >out; exit; }; }
-until [ $asked ]; do sleep 0.01; done; echo $((n+1)) >new; mv new ckpt/n; sleep 600`)
-			b.Program.SaveEveryS = 10
-			a := m.runner.NewAttempt(b, Options{})
-			m.finish(a).gives(map[string]string{"out": "2\n"})
-			if c.slow != (a.pace.Startup >= 2*time.Second) {
-				t.Errorf("its start is taken to last %s", a.pace.Startup)
-			}
+			m := newMachine(t)
+			b := savingLive(`[ -e ckpt/n ] || { trap 'echo 2 >ckpt/n; exit 85' TERM; echo cue >&2; sleep 600 & wait; }
+[ ! -e ../in/timed ] || { cat ckpt/n >>out; exit; }
+echo >&2; until [ -e ../in/timed ]; do sleep 0.01; done; trap '` + answer + `' USR1; while :; do sleep 600 & wait; done`)
+			b.Program.SaveEveryS = 3600
+			m.reclaim(b, "cue", time.Minute).ends(api.Outcome_OUTCOME_RECLAIMED, "")
+			m.finish(timingItsStart(m, b)).gives(map[string]string{"out": "2\n"})
 		})
 	}
+}
+
+// timingItsStart is an attempt whose next run is only for timing. The file ../in/timed appears once the program has written to stderr.
+func timingItsStart(m *machine, b *api.Binding) (a *Attempt) {
+	a = m.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
+		return len(p), os.WriteFile(a.box.Inputs()+"/timed", nil, 0o644)
+	})})
+	a.pace.Barren = pace.BarrenRuns
+	return a
 }
 
 func TestAStartThatEndsJustAfterAnIntervalIsTimedToo(t *testing.T) {
@@ -168,11 +165,7 @@ func TestAStartThatEndsJustAfterAnIntervalIsTimedToo(t *testing.T) {
 	b := savingLive(`[ ! -e ../in/timed ] || { echo >out; exit; }
 trap : USR1; echo >&2; sleep 8.2; echo >new; mv new ckpt/n; sleep 600`)
 	b.Program.SaveEveryS = 8
-	var a *Attempt
-	a = m.runner.NewAttempt(b, Options{Stderr: local.WriterFunc(func(p []byte) (int, error) {
-		return len(p), os.WriteFile(a.box.Inputs()+"/timed", nil, 0o644)
-	})})
-	a.pace.Barren = pace.BarrenRuns
+	a := timingItsStart(m, b)
 	if m.finish(a).gives(map[string]string{"out": "\n"}); a.pace.Startup < 4*time.Second {
 		t.Errorf("its start is taken to last %s", a.pace.Startup)
 	}

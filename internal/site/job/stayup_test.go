@@ -86,7 +86,7 @@ func TestLimitsHoldForAProgramThatStaysUp(t *testing.T) {
 	b := staying(m, "sleep 60")
 	b.Needs.TimeS = 0.2
 	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_TIME, "--time")
-	b = staying(m, `x=$(head -c 200000000 /dev/zero | tr '\0' x); sleep 60`)
+	b = staying(m, `x=x; for i in $(seq 27); do x=$x$x; done; sleep 60`) // 128 MiB, with no read for the tracer to stop at
 	b.Needs.Resources.MemoryBytes = 50 << 20
 	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_MEMORY, "--memory")
 }
