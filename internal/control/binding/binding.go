@@ -198,17 +198,23 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (resumes []*api.Resume) {
 	var savedMs int64
+	var beside []*api.Resume // handouts that were not known to be ahead. The pilot looks at their saves too, and takes the furthest.
 	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
 		told := a.GetUsage().GetSaves() > 0
-		if a.GetId().GetAttempt() >= id.GetAttempt() && !run.Handout() || !told && !run.Untold() || run.LeftNothing() {
+		if a.GetId().GetAttempt() >= id.GetAttempt() && !run.Handout() || !told && !run.Untold() ||
+			run.LeftNothing() && b.directory.Refuses(&api.Claims{Id: run.GetToken()}) {
 			continue
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
 		r.Handout = a.GetId().GetHandout()
 		if !named[a.GetRegion()] || slices.ContainsFunc(earlier, (*queue.Run).Handout) {
 			r.Caches, named[a.GetRegion()] = b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion()), true
+		}
+		if run.LeftNothing() {
+			beside = append(beside, r)
+			continue
 		}
 		resumes = append(resumes, r)
 		if told {
@@ -219,7 +225,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 			}
 		}
 	}
-	if len(resumes) > 0 {
+	if resumes = append(resumes, beside...); len(resumes) > 0 {
 		resumes[0].WaitedS = waitedS(earlier, savedMs)
 		resumes[0].Heard = b.heard(final, slices.Collect(maps.Keys(named))...)
 	}

@@ -26,7 +26,8 @@ type backlog struct {
 	bound    map[uint64]int                // by task that streams: how many bindings have been sent
 	chained  map[uint64]bool               // by task, once it is known: its inputs are other tasks' outputs
 	holding  map[uint64]bool               // tasks whose hold is on its way to the log
-	doubted  map[uint64][]*api.Sighting    // by task: handouts that may be lost, whose jobs are kept from the scheduler
+	unopened map[uint64]*queue.Task        // those that wait for their turn in an inquiry
+	doubted  doubts                        // handouts that may be lost, whose jobs are kept from the scheduler
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
 	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach
@@ -36,11 +37,13 @@ type backlog struct {
 
 // Waiting implements schedule.Source.
 func (b *backlog) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
-	jobs := b.spans.take(schedule.Span{Task: task, From: from, To: to})
-	units = make([]schedule.Job, 0, len(jobs))
-	for _, j := range prefetched(jobs, fetchJobs) {
-		units = b.appendWaiting(units, j, 0, allSteps)
-	}
+	b.about(task, func() {
+		jobs := b.spans.take(schedule.Span{Task: task, From: from, To: to})
+		units = make([]schedule.Job, 0, len(jobs))
+		for _, j := range prefetched(jobs, fetchJobs) {
+			units = b.appendWaiting(units, j, 0, allSteps)
+		}
+	})
 	b.spans.hints.WillEnter(units)
 	return units
 }
@@ -62,7 +65,15 @@ func (b *backlog) Origin(file uint64) string {
 
 // open has the scheduler read a task's waiting jobs afresh.
 func (b *backlog) open(t *queue.Task) {
+	if delete(b.unopened, t.ID); b.inquiry.closed[t.ID] {
+		b.unopened[t.ID] = t
+		return
+	}
 	b.opening()
+	b.about(t.ID, func() { b.describe(t) })
+}
+
+func (b *backlog) describe(t *queue.Task) {
 	b.tasks[t.ID] = t
 	b.sites.admit(t.ID, t.Needs)
 	b.sched.CloseTask(t.ID)
@@ -84,6 +95,7 @@ func (b *backlog) open(t *queue.Task) {
 // close is for a task that has stopped or ended.
 func (b *backlog) close(task uint64) {
 	delete(b.tasks, task)
+	delete(b.unopened, task)
 	delete(b.skipped, task)
 	delete(b.columns, task)
 	delete(b.chained, task)
@@ -124,7 +136,7 @@ func (b *backlog) offerChange(c queue.Change, j *queue.Job, end uint32) {
 // the log, less those whose bindings are on their way there. If one of those is refused, the job is offered again.
 func (b *backlog) appendWaiting(units []schedule.Job, j *queue.Job, first, end uint32) []schedule.Job {
 	pieces, id := j.WaitingPieces(first, end), schedule.JobID{Task: j.Task.ID, Job: j.Number}
-	if len(pieces) == 0 || b.holdForRules(j) {
+	if len(pieces) == 0 || b.inquiry.closed[id.Task] || len(b.doubted[id.Task][id.Job]) > 0 || b.holdForRules(j) {
 		return units
 	}
 	if err := queue.CheckJobBytes(j.Sizes); err != nil {

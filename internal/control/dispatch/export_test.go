@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"slices"
 
 	"example.org/tess/internal/control/schedule"
 )
@@ -25,4 +26,34 @@ func (s *Service) Crash(ctx context.Context) {
 func (s *Service) Enrolled(ctx context.Context) int {
 	n, _ := ask(ctx, s, func(r *reconciler) int { return r.sched.Explain(schedule.Job{}).Pilots })
 	return n
+}
+
+// Poison has the next generations' schedulers panic over the bad tasks: when they match one, or else when they observe one.
+func (s *Service) Poison(whenMatching bool, bad ...uint64) {
+	s.newReconciler = func(ctx context.Context, cfg Config, m *metrics) (*reconciler, error) {
+		r, err := newReconciler(ctx, cfg, m)
+		r.sched = poisoned{r.sched, r.backlog, whenMatching, bad}
+		return r, err
+	}
+}
+
+type poisoned struct {
+	fleetScheduler
+	backlog      *backlog
+	whenMatching bool
+	bad          []uint64
+}
+
+func (p poisoned) Match() ([]schedule.Binding, bool) {
+	if p.whenMatching && slices.ContainsFunc(p.bad, func(task uint64) bool { return p.backlog.tasks[task] != nil }) {
+		panic("on purpose")
+	}
+	return p.fleetScheduler.Match()
+}
+
+func (p poisoned) Observe(id schedule.AttemptID, u schedule.Usage) {
+	if slices.Contains(p.bad, id.Task) {
+		panic("on purpose")
+	}
+	p.fleetScheduler.Observe(id, u)
 }

@@ -38,6 +38,9 @@ type generation struct {
 	views  map[uint64]*queue.View
 	broken error // what ends the generation: a failure to read the database, or another policy
 
+	inquiry *inquiry
+	inHand  uint64 // the task that the loop is dealing with, if it is only one
+
 	pending            batch
 	toSubmit, inFlight chan batch
 }

@@ -74,7 +74,9 @@ func (r *reconciler) openInherited(tasks []queue.Change) []legacy {
 		if v, err := read[i](); err == nil {
 			r.views[c.Task.ID] = v
 		}
-		r.backlog.open(c.Task)
+		if v := r.views[c.Task.ID]; v == nil || v.Progress.GetHold() != queue.HeldBy+forCrashing || v.Progress.GetWaiting() > 0 {
+			r.backlog.open(c.Task)
+		}
 		delete(r.views, c.Task.ID)
 	}
 	return slices.Concat(byTask...)

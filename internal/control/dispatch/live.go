@@ -25,7 +25,7 @@ func (s *Service) Live(ctx context.Context) (*api.GridState, error) {
 		return state, err
 	}
 	state = cmp.Or(state, &api.GridState{})
-	state.Problems = append(state.Problems, fmt.Sprintf("the leader's dispatcher has crashed and starts again (%.200s); see its log, and if that goes on, cancel the newest tasks", c.cause))
+	state.Problems = append(state.Problems, fmt.Sprintf("the leader's dispatcher has crashed and starts again (%.200s); see its log. If a task is the cause, it will be held", c.cause))
 	return state, nil
 }
 

@@ -261,13 +261,13 @@ func (r *reconciler) takeRequest(p *pilot) {
 	}
 	for _, lesson := range p.request.GetLessons() {
 		if a := r.own(p, lesson.GetId()); a != nil {
-			r.backlog.learn(a.id.Task, lesson.GetColumns())
+			r.about(a.id.Task, func() { r.backlog.learn(a.id.Task, lesson.GetColumns()) })
 		}
 	}
 	for _, report := range p.request.GetReports() {
 		if a := r.own(p, report.GetId()); a != nil {
 			a.seen, a.listed = true, true
-			r.end(a, &queue.Op{Report: r.attribute(a, report)})
+			r.about(a.id.Task, func() { r.end(a, &queue.Op{Report: r.attribute(a, report)}) })
 		}
 	}
 	if p.enrolled && p.request.GetLeaving() && len(p.attempts) > 0 {
@@ -280,28 +280,30 @@ func (r *reconciler) takeRequest(p *pilot) {
 		r.sched.SetCongested(p.id, congested)
 	}
 	for _, h := range p.request.GetHeld() {
-		a := r.own(p, h.GetId())
-		if a == nil {
-			continue
+		if a := r.own(p, h.GetId()); a != nil {
+			r.about(a.id.Task, func() { r.hearHeld(a, h) })
 		}
-		if dt := h.GetUsage().GetWallS() - a.judged.wall; dt > r.lease()/20 {
-			a.stalled = h.GetUsage().GetStalledS()-a.judged.stalled > dt/2
-			a.judged.wall, a.judged.stalled = h.GetUsage().GetWallS(), h.GetUsage().GetStalledS()
-		}
-		was := a.usage
-		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
-		r.hearUnsaved(a, was)
-		r.sched.Observe(a.id, usage(a.usage))
-		r.pins.unpinRedone(a)
-		r.hearTrim(a, h)
-		if h.GetMovable() && !a.displaced {
-			r.sched.SetMovable(a.id, a.usage.GetStalledS())
-		}
-		if a.phase == api.Held_PHASE_UPLOADING {
-			r.sched.Storing(a.id, h.GetResultBytes())
-		} else if !a.stalled && !h.GetStuck() {
-			r.lastProgress = r.now
-		}
+	}
+}
+
+func (r *reconciler) hearHeld(a *attempt, h *api.Held) {
+	if dt := h.GetUsage().GetWallS() - a.judged.wall; dt > r.lease()/20 {
+		a.stalled = h.GetUsage().GetStalledS()-a.judged.stalled > dt/2
+		a.judged.wall, a.judged.stalled = h.GetUsage().GetWallS(), h.GetUsage().GetStalledS()
+	}
+	was := a.usage
+	a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
+	r.hearUnsaved(a, was)
+	r.sched.Observe(a.id, usage(a.usage))
+	r.pins.unpinRedone(a)
+	r.hearTrim(a, h)
+	if h.GetMovable() && !a.displaced {
+		r.sched.SetMovable(a.id, a.usage.GetStalledS())
+	}
+	if a.phase == api.Held_PHASE_UPLOADING {
+		r.sched.Storing(a.id, h.GetResultBytes())
+	} else if !a.stalled && !h.GetStuck() {
+		r.lastProgress = r.now
 	}
 }
 
@@ -345,9 +347,11 @@ func (r *reconciler) enrol(p *pilot) {
 			continue
 		}
 		r.withdrawOffer(a)
-		if u, ok := r.unitOf(a, ahead); ok {
-			r.sched.Adopt(p.id, r.taskSpec(a.task), u, r.now-a.bound)
-		}
+		r.about(a.id.Task, func() {
+			if u, ok := r.unitOf(a, ahead); ok {
+				r.sched.Adopt(p.id, r.taskSpec(a.task), u, r.now-a.bound)
+			}
+		})
 	}
 }
 

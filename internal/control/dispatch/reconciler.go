@@ -76,7 +76,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r.backlog = &backlog{
 		generation: g, sites: r.sites, opening: r.noteIdle, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		chained: map[uint64]bool{}, holding: map[uint64]bool{}, unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{},
-		doubted: map[uint64][]*api.Sighting{},
+		doubted: doubts{}, unopened: map[uint64]*queue.Task{},
 	}
 	r.pins = &pins{generation: g, attempts: r.attempts, inherited: map[string][]schedule.AttemptID{}}
 	r.caches = &caches{generation: g, backlog: r.backlog, pins: r.pins, byName: map[string]*cache{}}
@@ -190,7 +190,7 @@ func (r *reconciler) turn(inbox []func()) {
 		bound, more := r.sched.Match()
 		crowded = len(bound) >= crowd
 		for _, b := range prefetched(bound, r.fetch.bindings) {
-			r.propose(b, nil)
+			r.about(b.ID.Task, func() { r.propose(b, nil) })
 		}
 		r.askForTrims()
 		races{r}.remedy()
@@ -227,6 +227,7 @@ func (r *reconciler) sweep() {
 	returns{r}.sweep()
 	r.caches.sweep()
 	r.backlog.sweep()
+	r.backlog.inquire()
 	nodes := r.Nodes()
 	if slices.ContainsFunc(nodes, func(n *api.NodeState) bool { return n.GetUp() && n.GetStatus().GetRecalling() > 0 }) {
 		r.tapeUntil = r.now + stuckLeases*r.lease() // the files have yet to cross a link

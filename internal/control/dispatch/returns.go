@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
@@ -66,7 +67,7 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 		return nil
 	}
 	op := &queue.Op{}
-	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && r.doubt(s) {
+	if a := live(); a == nil && report.GetOutcome() == api.Outcome_OUTCOME_LOST && s.GetPilot().GetRegion() == relay.GetRegion() && r.doubt(s) {
 		return
 	} else if a == nil {
 		op = r.adoption(s)
@@ -82,6 +83,7 @@ func (r returns) take(relay *api.Claims, s *api.Sighting, short bool, verdict *a
 			return
 		case a == nil || !stock.Reported(report):
 			*verdict = api.ReturnResponse_VERDICT_SETTLED
+			r.overtake(report)
 		case report.GetParked() != nil && !short && r.carries(relay.GetName(), a, s.GetStuck()):
 			*verdict = api.ReturnResponse_VERDICT_CARRY
 		}
@@ -116,34 +118,88 @@ func (r returns) doubt(s *api.Sighting) bool {
 	}
 	if j := r.job(id.JobID); j != nil && j.Waiting && len(j.History.GetPieces()) == 0 {
 		r.backlog.sched.Withdraw(id.JobID)
-		r.backlog.doubted[id.Task] = append(r.backlog.doubted[id.Task], s)
+		r.backlog.doubted.add(id.JobID, s)
 	}
 	return true
 }
 
 // hasSpoken reports whether a region has been in touch for long enough that all its pilots have been heard.
 func (r returns) hasSpoken(region string) bool {
+	return r.inTouch(region) && r.now > r.contact[region].back+r.lease()
+}
+
+func (r returns) inTouch(region string) bool {
 	c := r.contact[region]
-	return c != nil && !c.silent(r.reconciler) && r.now > c.back+r.lease()
+	return c != nil && !c.silent(r.reconciler)
+}
+
+// doubts are by task and job.
+type doubts map[uint64]map[uint32][]*doubt
+
+type doubt struct {
+	*api.Sighting
+	ending bool // it is on its way to the log
+}
+
+func (all doubts) add(id schedule.JobID, s *api.Sighting) {
+	if all[id.Task] == nil {
+		all[id.Task] = map[uint32][]*doubt{}
+	}
+	all[id.Task][id.Job] = append(all[id.Task][id.Job], &doubt{Sighting: s})
+}
+
+func (r returns) settle(id schedule.JobID, d *doubt) {
+	jobs := r.backlog.doubted[id.Task]
+	if jobs[id.Job] = slices.DeleteFunc(jobs[id.Job], func(other *doubt) bool { return other == d }); len(jobs[id.Job]) > 0 {
+		return
+	}
+	if delete(jobs, id.Job); len(jobs) == 0 {
+		delete(r.backlog.doubted, id.Task)
+	}
+	r.backlog.offer(id)
 }
 
 // endDoubts logs the doubted handouts whose time is up. That changes nothing for those that have been adopted since.
+// A job does not wait for a region that has fallen silent again.
 func (r returns) endDoubts() {
-	for task, doubted := range r.backlog.doubted {
-		r.backlog.doubted[task] = slices.DeleteFunc(doubted, func(s *api.Sighting) bool {
-			region, id := s.GetPilot().GetRegion(), attemptID(s.GetReport().GetId()).JobID
-			switch c := r.contact[region]; {
-			case r.hasSpoken(region):
-				r.log(r.adoption(s), func(bool) { r.backlog.offer(id) })
-			case c.silent(r.reconciler):
-				r.backlog.offer(id)
-			default:
-				return false
+	for task, jobs := range r.backlog.doubted {
+		for job, doubted := range jobs {
+			// Of several relays' accounts of one handout the log takes the first.
+			slices.SortStableFunc(doubted, func(a, b *doubt) int {
+				u, v := a.GetReport().GetUsage(), b.GetReport().GetUsage()
+				return cmp.Compare(v.GetSavedS(), u.GetSavedS())
+			})
+			for _, d := range doubted {
+				op, region := &queue.Op{}, d.GetPilot().GetRegion()
+				if d.ending || r.inTouch(region) && !r.hasSpoken(region) {
+					continue
+				} else if r.inTouch(region) {
+					op = r.adoption(d.Sighting)
+				}
+				d.ending = true
+				r.log(op, func(bool) { r.settle(schedule.JobID{Task: task, Job: job}, d) })
 			}
-			return true
-		})
-		if len(r.backlog.doubted[task]) == 0 {
-			delete(r.backlog.doubted, task)
+		}
+	}
+}
+
+// overtake stops an attempt that began in ignorance of a handout which is over, if that one's saves are well ahead of it.
+func (r returns) overtake(handout *api.Report) {
+	id, saved := attemptID(handout.GetId()), handout.GetUsage().GetSavedS()
+	if id.Handout == 0 || saved == 0 {
+		return
+	}
+	j := r.job(id.JobID)
+	if j == nil || len(j.History.GetPieces()) > 0 {
+		return
+	}
+	at := slices.IndexFunc(j.Earlier, func(run *queue.Run) bool { return attemptID(run.GetAttempt().GetId()) == id })
+	if at < 0 || !j.Earlier[at].LeftNothing() || r.dir.Refuses(&api.Claims{Id: j.Earlier[at].GetToken()}) {
+		return
+	}
+	for _, run := range j.Earlier[:at] {
+		if a := r.attemptOf(run); a != nil && !run.Handout() && j.History.GetSavedS()+r.now-a.bound+r.lease() < saved && a.phase != api.Held_PHASE_UPLOADING {
+			r.abort(a, api.Cause_CAUSE_OUTRUN, "an attempt in a region that was cut off had saved more")
 		}
 	}
 }

@@ -45,6 +45,8 @@ type Service struct {
 	metrics *metrics
 	current atomic.Pointer[reconciler]
 	crash   atomic.Pointer[crash] // the newest
+
+	newReconciler func(context.Context, Config, *metrics) (*reconciler, error) // tests give its scheduler bugs
 }
 
 // A crash is a panic of the loop.
@@ -58,7 +60,7 @@ const maxRequest = 64 << 20
 
 // New returns a dispatcher that refuses calls except while Lead runs.
 func New(cfg Config) *Service {
-	return &Service{cfg: cfg, metrics: newMetrics(cfg.Node.Metrics)}
+	return &Service{cfg: cfg, metrics: newMetrics(cfg.Node.Metrics), newReconciler: newReconciler}
 }
 
 // Mount calls handle for each of the service's paths, with the roles that may use it.
@@ -86,8 +88,9 @@ func (s *Service) Attempts() int64 {
 
 // Lead dispatches until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
+	inquiry := &inquiry{}
 	for failures := 1; ; failures++ {
-		err := s.runGeneration(ctx)
+		err := s.runGeneration(ctx, inquiry)
 		if ctx.Err() != nil {
 			return
 		}
@@ -100,21 +103,28 @@ func (s *Service) Lead(ctx context.Context) {
 
 // runGeneration turns a panic into an error. Its cause may be in the log, and would then end each leader in turn,
 // with none left to take the command that cancels it.
-func (s *Service) runGeneration(ctx context.Context) (err error) {
+func (s *Service) runGeneration(leading context.Context, inquiry *inquiry) (err error) {
+	var r *reconciler
 	defer func() {
 		if p := recover(); p != nil {
 			err = fmt.Errorf("panic: %v", p)
 			s.crash.Store(&crash{time.Now(), err.Error()})
 			s.metrics.panics.Inc()
 			s.cfg.Node.Log.Error("the dispatcher has crashed; please report this bug", "panic", p, "stack", string(debug.Stack()))
+			if r == nil {
+				return
+			}
+			if culprit := inquiry.panicked(r); culprit != 0 {
+				s.setAside(leading, culprit)
+			}
 		}
 	}()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(leading)
 	defer cancel()
-	r, err := newReconciler(ctx, s.cfg, s.metrics)
-	if err != nil {
+	if r, err = s.newReconciler(ctx, s.cfg, s.metrics); err != nil {
 		return err
 	}
+	r.inquiry = inquiry
 	defer s.current.CompareAndSwap(r, nil)
 	joined := false
 	defer s.cfg.Queue.Follow(func(changes []queue.Change) {

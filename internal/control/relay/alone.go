@@ -34,6 +34,7 @@ func (r *relay) attend(p *poll) {
 		req.Local, news = nil, r.silent() && r.ledger.Opened() && slices.Contains(req.GetMachine().GetTags(), api.NightsTag)
 	case r.silent():
 		r.ledger.Hear(r.leases(), p.ask)
+		signal(r.changed)
 		resp.Handouts, news = r.hand(p), r.ledger.Opened() && !slices.Contains(local.GetKeepers(), r.keeper)
 	default:
 		news = true

@@ -63,3 +63,19 @@ func TestAMachineThatFailsEveryJobUsesLittleOfTheStock(t *testing.T) {
 		t.Errorf("it was handed %d jobs", handed)
 	}
 }
+
+func TestWhatAnotherRelaysHandoutHasSavedOutlastsAPowerCut(t *testing.T) {
+	l, ticket := stock.Open(nil), &api.AttemptID{Task: 1, Attempt: 1}
+	l.Listed(nil)
+	l.Add([]*api.Ticket{{Id: ticket}})
+	for seq, saved := range []float64{0, 10, 109} {
+		ask := alone(uint64(seq+1), 0)
+		ask.Request.Held = []*api.Held{{Id: api.NewHandout(ticket, 7), Usage: &api.Usage{SavedS: saved}}}
+		l.Hear(0, ask)
+	}
+	l = stock.Open(l.Changes())
+	hand(l, 0, alone(1, 1))
+	if got := hand(l, 1, alone(2, 1)); len(got) != 1 || len(got[0].GetResume()) != 1 || got[0].GetResume()[0].GetSavedS() != 109 {
+		t.Errorf("handed out %v", got)
+	}
+}

@@ -241,7 +241,13 @@ func (l *Ledger) Hear(now float64, ask *api.Ask) {
 	holds := map[api.AttemptKey]bool{}
 	for _, h := range req.GetHeld() {
 		if old := l.find(h.GetId()); old == nil && l.sightings < maxSightings || old != nil && !Reported(old.GetReport()) {
-			l.see(&sighting{Sighting: sightingOf(ask, &api.Report{Id: h.GetId(), Usage: h.GetUsage()})})
+			s := sightingOf(ask, &api.Report{Id: h.GetId(), Usage: h.GetUsage()})
+			// Nobody else knows that a handout has saves, or how far they go, so that must outlast a power cut.
+			if h.GetId().GetHandout() != 0 && (old == nil || old.GetReport().GetUsage().GetSavedS() != h.GetUsage().GetSavedS()) {
+				l.apply(&api.LedgerEntry{Seen: s})
+			} else {
+				l.see(&sighting{Sighting: s})
+			}
 			p.running, holds[h.GetId().Key()] = append(p.running, h.GetId()), true
 		}
 	}

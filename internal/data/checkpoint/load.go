@@ -37,7 +37,7 @@ type Loaded struct {
 	*parcel.Manifest
 }
 
-// loader is one call of Load.
+// loader is one search of a line.
 type loader struct {
 	*Client
 	capability string
@@ -52,29 +52,17 @@ type loader struct {
 	rests      int
 }
 
-// Load unpacks the newest whole checkpoint of the attempts in resume, which has the newest first, into dir,
-// which it empties first. With ErrNone it leaves dir empty. With ErrOutOfReach the job must not start here.
-func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
-	for {
-		from, n := jobOf(id), 0
-		for ; n < len(resume) && resume[n].GetHandout() == resume[0].GetHandout(); n++ {
-			from.handout = resume[n].GetHandout()
-		}
-		loaded, err := c.load(ctx, capability, from.id(), resume[:n], dir)
-		if err == nil && from.handout != id.GetHandout() { // it is stored again beside id's own saves, and must come before them
-			loaded.Attempt = id.GetAttempt() - 1
-		}
-		if resume = resume[n:]; len(resume) == 0 || !errors.Is(err, ErrNone) {
-			return loaded, err
-		}
+func (c *Client) newLoader(capability string, of *line) *loader {
+	return &loader{
+		Client: c, capability: capability, id: of.id, resume: of.resume, began: time.Now(),
+		tried: map[offer]int{}, unreached: map[offer]bool{}, broken: map[offer]bool{},
 	}
 }
 
-// load is Load for attempts whose saves are filed together, under id.
-func (c *Client) load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
-	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}, unreached: map[offer]bool{}, broken: map[offer]bool{}}
+// load is Load for one line.
+func (l *loader) load(ctx context.Context, dir string) (*Loaded, error) {
 	var failures []error
-	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
+	for len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
 		if !found.cutOff && l.restBroken(ctx, found.offers) {
 			failures = nil
@@ -88,7 +76,7 @@ func (c *Client) load(ctx context.Context, capability string, id *api.AttemptID,
 			break
 		}
 		best, m, err := l.fetchLatest(ctx, found.offers[0], dir)
-		l.unreached[best] = cutOff(resume[0].GetHeard(), best.address, err)
+		l.unreached[best] = cutOff(l.resume[0].GetHeard(), best.address, err)
 		l.noteBreak(best, err)
 		switch {
 		case err == nil:
@@ -107,7 +95,7 @@ func (c *Client) load(ctx context.Context, capability string, id *api.AttemptID,
 		return nil, err
 	}
 	if len(failures) > 0 {
-		slog.Warn("no checkpoint could be had", "attempt", id, "error", errors.Join(failures...))
+		slog.Warn("no checkpoint could be had", "attempt", l.id, "error", errors.Join(failures...))
 	}
 	return nil, ErrNone
 }

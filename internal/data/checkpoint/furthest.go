@@ -1,0 +1,185 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// Attempts that did not know of each other, as on the two sides of a cut, leave saves whose numbers do not say which is further on.
+// What a leader or a relay remembers of them may be out of date too. So the saves themselves are asked.
+
+// An Extent is how far a save has got.
+type Extent struct {
+	Next   int           // the first step that is not finished
+	Within time.Duration // the program's time in that step
+}
+
+// ExtentOf reads a save's note. One that cannot be read has got nowhere.
+func ExtentOf(m *parcel.Manifest) Extent {
+	var note struct {
+		First, Steps int
+		Ran          time.Duration `json:"ran_ns"`
+		Runs         []struct {
+			End int
+			Ran time.Duration `json:"ran_ns"`
+		}
+	}
+	if json.Unmarshal(m.Note, &note) != nil {
+		return Extent{}
+	}
+	if len(note.Runs) == 0 {
+		return Extent{note.First + note.Steps, note.Ran}
+	}
+	last := note.Runs[len(note.Runs)-1]
+	return Extent{last.End, note.Ran - last.Ran}
+}
+
+func (e Extent) compare(o Extent) int {
+	return cmp.Or(cmp.Compare(e.Next, o.Next), cmp.Compare(e.Within, o.Within))
+}
+
+// A line is attempts whose saves are filed together, newest first. Its save is the newest that they have left.
+type line struct {
+	id     *api.AttemptID // under which they are filed
+	resume []*api.Resume
+	branch bool // it is the older part of another line, whose later attempts have told of less progress
+	found  bool
+	extent Extent
+}
+
+func linesOf(id *api.AttemptID, resume []*api.Resume) (lines []*line) {
+	for _, r := range resume {
+		i := slices.IndexFunc(lines, func(l *line) bool { return l.id.GetHandout() == r.GetHandout() })
+		if i < 0 {
+			filed := jobOf(id)
+			filed.handout = r.GetHandout()
+			i, lines = len(lines), append(lines, &line{id: filed.id()})
+		}
+		lines[i].resume = append(lines[i].resume, r)
+	}
+	for _, l := range lines {
+		lines = append(lines, l.branches()...)
+	}
+	return lines
+}
+
+func (l *line) branches() (lines []*line) {
+	var told float64
+	var caches []*api.Node // which only the newest attempt in each region names
+	for i, r := range l.resume {
+		if caches = slices.Concat(r.GetCaches(), caches); i > 0 && r.GetSavedS() > told {
+			first := proto.CloneOf(r)
+			first.Caches, first.Oldest = caches, l.resume[0].GetOldest()
+			lines = append(lines, &line{id: l.id, resume: append([]*api.Resume{first}, l.resume[i+1:]...), branch: true})
+		}
+		told = max(told, r.GetSavedS())
+	}
+	return lines
+}
+
+// Load unpacks the furthest whole checkpoint of the attempts in resume, which has the likeliest first, into dir,
+// which it empties first. With ErrNone it leaves dir empty. With ErrOutOfReach the job must not start here.
+func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
+	lines := linesOf(id, resume)
+	load := func(l *line) (*Loaded, error) {
+		loaded, err := c.newLoader(capability, l).load(ctx, dir)
+		if l.found = err == nil; l.found {
+			l.extent = ExtentOf(loaded.Manifest)
+			if l.id.GetHandout() != id.GetHandout() { // it is stored again beside id's own saves, and must come before them
+				loaded.Attempt = id.GetAttempt() - 1
+			}
+		}
+		return loaded, err
+	}
+	for i, l := range lines {
+		if l.branch {
+			break
+		}
+		loaded, err := load(l)
+		if errors.Is(err, ErrNone) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		c.measure(ctx, capability, lines[i+1:], l, loaded)
+		for inDir := l; ; {
+			best := furthest(lines[i:])
+			if best == nil || best == inDir || ctx.Err() != nil || errors.Is(err, parcel.ErrLocal) {
+				return loaded, err
+			}
+			inDir = best
+			loaded, err = load(best)
+		}
+	}
+	return nil, cmp.Or(errors.Join(ctx.Err(), empty(dir)), ErrNone)
+}
+
+// furthest returns the first of equals, or nil if no line has a save.
+func furthest(lines []*line) (best *line) {
+	for _, l := range lines {
+		if l.found && (best == nil || l.extent.compare(best.extent) > 0) {
+			best = l
+		}
+	}
+	return best
+}
+
+// measure finds how far the other lines' saves have got. Since the job has one to go on from already, servers that are away
+// are waited for only if they are known to hide more, and then for a lease at most.
+func (c *Client) measure(ctx context.Context, capability string, others []*line, of *line, have *Loaded) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, l := range others {
+		if l.id == of.id && have.Attempt <= l.resume[0].GetAttempt() { // that is this branch's save
+			continue
+		}
+		asking.Go(func() {
+			wait := min(api.Duration(l.told()-of.told()), c.directory().Lease())
+			l.extent, l.found = c.newLoader(capability, l).measure(ctx, wait)
+		})
+	}
+}
+
+// told is the most run time that the line's attempts are known to have saved, in seconds.
+func (l *line) told() (s float64) {
+	for _, r := range l.resume {
+		s = max(s, r.GetSavedS())
+	}
+	return s
+}
+
+func (l *loader) measure(ctx context.Context, wait time.Duration) (_ Extent, found bool) {
+	for round := 1; ; round++ {
+		s := l.survey(ctx, l.patience())
+		for _, o := range s.offers {
+			if m, err := l.manifest(ctx, o); err == nil {
+				return ExtentOf(m), true
+			}
+		}
+		if !s.blind && len(s.offers) == 0 || round > 1 && time.Since(l.began) >= wait || dial.Pause(ctx, round+3, l.patience()/2) != nil {
+			return Extent{}, false
+		}
+	}
+}
+
+func (l *loader) manifest(ctx context.Context, o offer) (*parcel.Manifest, error) {
+	body, err := o.via.Call(ctx, liveness.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability}, l.patience())
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return parcel.ReadManifest(body, o.Hash)
+}
