@@ -3,7 +3,6 @@ package queue
 import (
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -74,17 +73,28 @@ func claimedUploads(r pebble.Reader) (map[uint64]bool, error) {
 // Refers reports whether anything in the log names an object, or a live attempt may yet. A restore leaves
 // objects that nothing does, and so nothing can remove. A piece's part does not count, since it can be made again.
 func Refers(r pebble.Reader, object string) (bool, error) {
-	var task uint64
-	var job uint32
-	if _, err := fmt.Sscanf(object, "task/%d/%d/", &task, &job); err == nil {
-		h := &History{}
-		_, err := record.Get(r, jobsKey(task).U32(job), h)
-		return !h.GetRemoved() && slices.ContainsFunc(h.GetRuns(), func(run *Run) bool {
-			return api.AttemptObject(run.GetAttempt().GetId()) == object && (run.Live() || run.GetAttempt().GetStored() != nil)
-		}), err
+	if h, run, err := Maker(r, object); h != nil {
+		return !h.GetRemoved() && run != nil && (run.Live() || run.GetAttempt().GetStored() != nil), err
 	}
 	if id := uploadID(object); id != 0 {
 		return record.Get(r, uploadKey(id), &Reservation{})
 	}
 	return true, nil
+}
+
+// Maker returns the history of the job whose object this is, or nil if it is no job's, and the run that may store it, if that is logged.
+func Maker(r pebble.Reader, object string) (h *History, maker *Run, err error) {
+	var task uint64
+	var job uint32
+	if n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &job); n < 2 {
+		return nil, nil, nil
+	}
+	h = &History{}
+	_, err = record.Get(r, jobsKey(task).U32(job), h)
+	for _, run := range h.GetRuns() {
+		if api.AttemptObject(run.GetAttempt().GetId()) == object && maker.GetAttempt().GetStored() == nil {
+			maker = run
+		}
+	}
+	return h, maker, err
 }

@@ -3,6 +3,8 @@ package userapi
 import (
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
@@ -16,16 +18,40 @@ func (c custody) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*a
 	if !c.Known(queue.Nights) {
 		return nil, frontend.ErrUpgrading
 	}
-	if err := c.Log.Barrier(ctx); err != nil || len(req.GetCopies()) == 0 {
-		return &api.DropCopiesResponse{}, err
+	if err := c.Log.Barrier(ctx); err != nil {
+		return nil, err
+	}
+	objects := req.GetObjects()
+	for _, surplus := range req.GetCopies() {
+		objects = append(objects, surplus.GetObject())
+	}
+	homes, err := c.homes(objects)
+	if err != nil || len(req.GetCopies()) == 0 {
+		return &api.DropCopiesResponse{Homes: homes}, err
 	}
 	directory, decision := c.Directory(), &queue.DropCopies{Store: auth.Caller(ctx).GetName()}
 	for _, surplus := range req.GetCopies() {
-		if !placement.Surplus(directory, decision.GetStore(), surplus.GetKeepers()) {
+		if !placement.Surplus(directory, decision.GetStore(), surplus.GetKeepers()) ||
+			placement.Exiles(directory, homes[surplus.GetObject()], decision.GetStore(), surplus.GetKeepers()) {
 			return nil, record.Refuse(record.ErrTooEarly, "the copy of %s on %s is still wanted beside those on %v", surplus.GetObject(), decision.GetStore(), surplus.GetKeepers())
 		}
 		decision.Objects = append(decision.Objects, surplus.GetObject())
 	}
-	_, err := c.front.Propose(ctx, &queue.Command{Kind: &queue.Command_DropCopies{DropCopies: decision}})
+	_, err = c.front.Propose(ctx, &queue.Command{Kind: &queue.Command_DropCopies{DropCopies: decision}})
 	return &api.DropCopiesResponse{}, err
+}
+
+func (c custody) homes(objects []string) (map[string]string, error) {
+	homes := map[string]string{}
+	return homes, c.Log.View(func(r pebble.Reader) error {
+		for _, object := range objects {
+			job, run, err := queue.Maker(r, object)
+			if err != nil {
+				return err
+			} else if job == nil || run.GetAttempt().GetStored() != nil {
+				homes[object] = placement.Home(run.GetAttempt())
+			}
+		}
+		return nil
+	})
 }

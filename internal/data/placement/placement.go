@@ -154,13 +154,13 @@ func (p Policy) Adds(holders []*api.Node, store *api.Node) bool {
 	return len(holders) < p.Copies || !Apart(holders) && site(store) != site(holders[0])
 }
 
-// Keepers returns those of an object's holders, which all stay, whose copies are wanted. They are where an upload would have put it,
+// Keepers returns those of an object's holders, which all stay, whose copies are wanted. They are where an upload from its Home would have put it,
 // so the stores fill as evenly after an outage as before.
-func (p Policy) Keepers(holders []*api.Node, object string) []*api.Node {
+func (p Policy) Keepers(holders []*api.Node, home, object string) []*api.Node {
 	if len(holders) <= p.Copies {
 		return holders
 	}
-	ranked := rank(holders, home(holders, object), object)
+	ranked := rank(holders, home, object)
 	if i := slices.IndexFunc(ranked, func(n *api.Node) bool { return site(n) != site(ranked[0]) }); i > 1 {
 		elsewhere := ranked[i]
 		ranked = slices.Insert(slices.Delete(ranked, i, i+1), 1, elsewhere)
@@ -168,18 +168,24 @@ func (p Policy) Keepers(holders []*api.Node, object string) []*api.Node {
 	return ranked[:p.Copies]
 }
 
-// home returns the region that has the most of an object's holders. The centre stands in for a region's stores, and they
-// for it only as a last resort, so it is home only to what no region has.
-func home(holders []*api.Node, object string) string {
-	best, held := Centre, map[string]int{}
-	for _, n := range rank(holders, Centre, object) {
-		if region := n.GetRegion(); region != Centre {
-			if held[region]++; held[region] > held[best] {
-				best = region
-			}
-		}
+// Home returns where an attempt's object belongs: in the region that made it, if it was committed there, and otherwise at the centre.
+// Its copies cannot tell, since repair puts them wherever a store is up.
+func Home(a *api.Attempt) string {
+	if slices.Contains(a.GetStored().GetRegions(), a.GetRegion()) {
+		return a.GetRegion()
 	}
-	return best
+	return Centre
+}
+
+// AtHome leaves out the stores of other regions than an object's Home.
+func AtHome(stores []*api.Node, home string) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return To(n, home) == Foreign })
+}
+
+// Exiles reports whether an object would be left only in other regions than its Home, if a store left it to some keepers.
+func Exiles(d *api.Directory, home, name string, keepers []string) bool {
+	atHome := func(name string) bool { return To(d.Node(name), home) != Foreign }
+	return atHome(name) && !slices.ContainsFunc(keepers, atHome)
 }
 
 // Surplus reports whether a store's copy adds nothing to those of some other stores.

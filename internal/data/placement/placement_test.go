@@ -36,7 +36,7 @@ func TestRepairAndDroppingAgree(t *testing.T) {
 			n.Region = []string{"r0", "r1"}[random.IntN(2)]
 		}
 		p, holders := Of(d), d.GetNodes()[:1+random.IntN(len(sites))]
-		keepers := p.Keepers(holders, object)
+		keepers := p.Keepers(holders, Centre, object)
 		if len(keepers) != min(len(holders), p.Copies) || Apart(keepers) != Apart(holders) {
 			t.Fatalf("%v of %v keep %s", keepers, holders, object)
 		}
@@ -113,12 +113,12 @@ func TestCopiesGoToTheNearestTwoSitesAndStayThere(t *testing.T) {
 				}
 			}
 			afterOutages := holders
-			for _, n := range AtCentre(d) {
+			for _, n := range d.Nodes {
 				if !Among(holders, n) {
 					afterOutages = append(afterOutages, n)
 				}
 			}
-			if kept := Of(d).Keepers(afterOutages, object); !Among(kept, holders[0]) || !Among(kept, holders[1]) {
+			if kept := Of(d).Keepers(afterOutages, Home(&api.Attempt{Region: from, Stored: &api.Stored{Regions: regions}}), object); !Among(kept, holders[0]) || !Among(kept, holders[1]) {
 				t.Fatalf("%v keep what went to %v", kept, holders)
 			}
 		}

@@ -39,6 +39,7 @@ type grid struct {
 
 	connections *http.Client
 
+	homes  sync.Map // by object, the region from which it was put
 	decide atomic.Pointer[func(store string) error]
 
 	mu         sync.Mutex
@@ -170,6 +171,7 @@ func (g *grid) reader() string { return g.capability(&api.Claims{ReadPrefix: "ta
 func (g *grid) put(object string, p *parcel.Parcel) (*api.Stored, error) {
 	stored, err := g.client.Put(g.t.Context(), g.capability(&api.Claims{WriteObject: object}), object, p)
 	if err == nil {
+		g.homes.Store(object, g.client.Region)
 		err = g.Matchmaker.Keys.CheckStored(stored, object)
 	}
 	return stored, err

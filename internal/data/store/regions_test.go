@@ -95,3 +95,22 @@ func TestTheCentreStandsInForARegionsSiteUntilItReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatBelongsAtTheCentreLeavesARegionThatStoodIn(t *testing.T) {
+	t.Parallel()
+	for _, emptied := range []bool{false, true} {
+		g := newGrid(t, patient(Config{}), "c0", "c1", "r1-a", "r1-b")
+		g.deciding(allow)
+		all, central := g.putMany(1, 20), g.stores[:2]
+		for _, away := range central {
+			if away.stop(); emptied {
+				g.wipe(away)
+			}
+			g.awaitSites(2, all)
+			g.start(away)
+			for _, stored := range all {
+				waittest.Until(t, stored.Object+" is at the centre alone", func() bool { return slices.Equal(g.holders(stored), central) })
+			}
+		}
+	}
+}

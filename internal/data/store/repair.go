@@ -240,7 +240,7 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 }
 
 // mend copies an object until its holders are as many, and as far apart, as the policy wants and the stores that are up allow.
-// Until it has been tried for some time, it goes no further than a store that may only be restarting: a copy that has crossed a link never comes back.
+// Until it has been tried for some time, it goes no further than a store that may only be restarting, so that no link is crossed in vain.
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
 	known := r.backlog.entry(id)

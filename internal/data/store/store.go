@@ -83,6 +83,7 @@ type server struct {
 
 	surplusSeen atomic.Bool // since the last pass of shedSurplus began
 	surplusOn   sync.Map    // the other stores, by name, that are yet to be told of one
+	straySeen   atomic.Bool // a copy has come from outside its region since the last pass of sendStraysHome began
 	sheddings   atomic.Uint64
 	sparedAt    atomic.Pointer[time.Time] // when a repair was last put off for another store's reserve
 
@@ -139,7 +140,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run, s.tail.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.shedSurplus, s.sendStraysHome, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run, s.tail.Run)
 }
 
 func (s *server) patience() time.Duration {

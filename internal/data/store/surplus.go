@@ -50,7 +50,10 @@ func (l *leaving) cancel(id packs.ID) {
 
 // noteSurplus takes the holders that a count of an object's copies has ended with. Any of them may have missed its copy in its own count.
 func (r repair) noteSurplus(id packs.ID, holders []*api.Node) {
-	keepers := r.view.policy.Keepers(holders, id.Key)
+	keepers := r.view.policy.Keepers(holders, r.Region, id.Key)
+	if len(keepers) < len(holders) && slices.ContainsFunc(holders, func(n *api.Node) bool { return n.GetRegion() != r.Region }) {
+		keepers = nil // only the leader knows where it belongs, and each will ask
+	}
 	for _, n := range holders {
 		if placement.Among(keepers, n) {
 			continue
@@ -114,22 +117,29 @@ type surplus struct {
 // shed drops the surplus copies among some objects.
 func (s *server) shed(ctx context.Context, v *view, objects []packs.Object, relief *relief) error {
 	holders, err := s.count(ctx, v, v.up, idsOf(objects))
+	var spare []string
+	for i, h := range holders {
+		if len(h.staying) > v.policy.Copies {
+			spare = append(spare, objects[i].Key)
+		}
+	}
+	if len(spare) == 0 && relief.excess <= 0 || err != nil {
+		return err
+	}
+	homes, err := s.homes(ctx, spare) // so nothing is read in vain while there is no leader that may decide
+	if err != nil {
+		return err
+	}
 	var found []surplus
 	var needed []int
 	for i, h := range holders {
-		if h.uploading {
+		if key := objects[i].Key; h.uploading {
 			continue
-		} else if keepers := v.policy.Keepers(h.staying, objects[i].Key); placement.Among(keepers, s.self()) {
+		} else if keepers := v.policy.Keepers(h.staying, homes[key], key); placement.Among(keepers, s.self()) {
 			needed = append(needed, i)
 		} else {
 			found, relief.excess = append(found, surplus{objects[i].ID, keepers}), relief.excess-objects[i].Size
 		}
-	}
-	if len(found) == 0 && relief.excess <= 0 || err != nil {
-		return err
-	}
-	if err := s.askToDrop(ctx, nil); err != nil { // so that nothing is read in vain while there is no leader that may decide
-		return err
 	}
 	for _, i := range needed {
 		relief.offer(ctx, objects[i], holders[i].staying)
@@ -205,8 +215,18 @@ func (s *server) askToDrop(ctx context.Context, copies []surplus) error {
 		}
 		req.Copies = append(req.Copies, drop)
 	}
+	_, err := s.askLeader(ctx, req)
+	return err
+}
+
+// homes returns where the log says that objects belong. One of which it says nothing reads as the centre's, which is safest.
+func (s *server) homes(ctx context.Context, objects []string) (map[string]string, error) {
+	answer, err := s.askLeader(ctx, &api.DropCopiesRequest{Objects: objects})
+	return answer.GetHomes(), err
+}
+
+func (s *server) askLeader(ctx context.Context, req *api.DropCopiesRequest) (*api.DropCopiesResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, 10*s.patience())
 	defer cancel()
-	_, err := api.NewCustodyClient(s.Control, dial.MatchmakerURL).DropCopies(ctx, req)
-	return err
+	return api.NewCustodyClient(s.Control, dial.MatchmakerURL).DropCopies(ctx, req)
 }

@@ -32,7 +32,13 @@ func (g *grid) DropCopies(ctx context.Context, req *api.DropCopiesRequest) (*api
 		return nil, errors.New("no leader decides")
 	}
 	if len(req.GetCopies()) == 0 {
-		return &api.DropCopiesResponse{}, nil
+		homes := map[string]string{}
+		for _, object := range req.GetObjects() {
+			if home, known := g.homes.Load(object); known {
+				homes[object] = fmt.Sprint(home)
+			}
+		}
+		return &api.DropCopiesResponse{Homes: homes}, nil
 	}
 	return &api.DropCopiesResponse{}, (*decide)(auth.Caller(ctx).GetName())
 }
