@@ -127,6 +127,11 @@ func newRestoreCommand() *cobra.Command {
 					return err
 				}
 			}
+			if found.Successor.GetSuccession().GetDrill() {
+				note(cmd, "The backup can be restored. The grid's matchmakers are still at work and know more, so %s will never serve: delete it.\n"+
+					"To go back to this backup, stop them all, and then restore again.", dir)
+				return nil
+			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s Next:\n  tess matchmaker --dir %s --advertise %s\n"+
 				"and then start the other matchmakers with empty folders.\n", describeRestore(found), dir, address)
 			return nil

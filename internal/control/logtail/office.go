@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 )
 
 // keepers is how many stores are sent the entries. Any two will do, so one that is slow costs nothing.
@@ -30,6 +31,8 @@ type office struct {
 	ledger *Ledger
 	// doubted says that the group is so small that all its disks may be old. Only the stores can tell.
 	doubted bool
+	// spreads says that the group may be doubted at its next start. What it tells must then be in two zones.
+	spreads bool
 	stores  map[string]*store
 
 	held uint64 // as far as may be told
@@ -37,17 +40,18 @@ type office struct {
 
 type store struct {
 	node     *api.Node
-	trouble  error // why it is not claimed
-	approved bool  // it has had nothing against this leader
-	fenced   bool  // it has been claimed at some time
-	resumes  bool  // the leader's log has what it lacks
-	short    bool  // of room
+	zone     string // shared by stores that fall silent together
+	trouble  error  // why it is not claimed
+	approved bool   // it has had nothing against this leader
+	fenced   bool   // it has been claimed at some time
+	resumes  bool   // the leader's log has what it lacks
+	short    bool   // of room
 	chosen   bool
 	held     uint64 // 0 unless it has acknowledged entries since it was claimed
 }
 
 func newOffice(self *api.TailPoint, ledger *Ledger, doubted bool) *office {
-	return &office{self: self, ledger: ledger, doubted: doubted, stores: map[string]*store{}}
+	return &office{self: self, ledger: ledger, doubted: doubted, spreads: doubted, stores: map[string]*store{}}
 }
 
 // list takes the stores of the directory.
@@ -58,7 +62,50 @@ func (o *office) list(nodes []*api.Node) {
 		o.stores[n.Name] = cmp.Or(old[n.Name], &store{trouble: errUntried})
 		o.stores[n.Name].node = n
 	}
+	for name, zone := range zones(nodes) {
+		o.stores[name].zone = zone
+	}
 	o.choose()
+}
+
+// zones puts each store with its region, or at the centre with its site. Two must be left when one is lost,
+// so where they would be too few, or the centre has one site, each store stands alone.
+func zones(nodes []*api.Node) map[string]string {
+	centralSites := placement.Apart(placement.AtHome(nodes, placement.Centre))
+	zones, alone, distinct := map[string]string{}, map[string]string{}, map[string]bool{}
+	for _, n := range nodes {
+		alone[n.Name] = "store " + n.Name
+		switch {
+		case n.Region != placement.Centre:
+			zones[n.Name] = "region " + n.Region
+		case centralSites && n.Site != "":
+			zones[n.Name] = "site " + n.Site
+		default:
+			zones[n.Name] = alone[n.Name]
+		}
+		distinct[zones[n.Name]] = true
+	}
+	if len(distinct) < keepers {
+		return alone
+	}
+	return zones
+}
+
+// together reports whether two stores count as one copy of the log.
+func (o *office) together(a, b *store) bool { return a == b || o.spreads && a.zone == b.zone }
+
+// suffice reports whether the stores that pass a test could have an entry that is told. With one alone, its disk might be the one that is old at a restore.
+func (o *office) suffice(passes func(*store) bool) bool {
+	var first *store
+	for _, s := range o.stores {
+		if !passes(s) {
+			continue
+		}
+		if first = cmp.Or(first, s); !o.together(first, s) || len(o.stores) == 1 {
+			return true
+		}
+	}
+	return len(o.stores) == 0
 }
 
 // store returns a stand-in for one that has been removed.
@@ -78,7 +125,7 @@ func (o *office) judge(name string, s *api.TailStanding, committed uint64) error
 	switch succession := o.ledger.GetSuccession(); {
 	case s.Committed.CompareGroup(o.self) > 0:
 		return errRestored
-	case succession != nil && slices.Contains(succession.Stores, name) && s.Last.Compare(succession.Of) > 0:
+	case succession.GetDrill(), succession != nil && slices.Contains(succession.Stores, name) && s.Last.Compare(succession.Of) > 0:
 		return errOvertaken
 	case s.Committed.CompareGroup(o.self) == 0 && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed)):
 		return errOtherHistory
@@ -102,7 +149,7 @@ func (o *office) mayClaim() bool {
 
 // inDoubt reports whether the stores that fail a test could include both that have an entry which an old disk lacks.
 func (o *office) inDoubt(passes func(*store) bool) bool {
-	return o.doubted && o.count(passes) < max(len(o.stores)-1, 1)
+	return o.doubted && o.suffice(func(s *store) bool { return !passes(s) })
 }
 
 // claimed notes that a store now takes no earlier leader's entries.
@@ -114,7 +161,7 @@ func (o *office) claimed(name string, resumes bool) {
 
 // maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
 func (o *office) maySucceed() bool {
-	return o.ledger.GetSuccession() != nil && len(o.awaited(func(s *store) bool { return s.fenced })) == 0
+	return o.ledger.GetSuccession() != nil && !o.ledger.Succession.Drill && len(o.awaited(func(s *store) bool { return s.fenced })) == 0
 }
 
 // inOffice reports whether no other history can still count on the stores. Until then they are sent nothing but claims.
@@ -145,8 +192,9 @@ func (o *office) choose() {
 		}
 	}
 	sites := map[string]bool{}
-	rank := func(s *store) (rank int) {
-		for _, worse := range []bool{s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.held == 0 && !s.resumes, !s.chosen} {
+	var first *store
+	rank := func(s *store, n int) (rank int) {
+		for _, worse := range []bool{n == 1 && o.together(first, s), s.short, s.node.Draining, sites[s.node.Site], s.node.Region != "", s.held == 0 && !s.resumes, !s.chosen} {
 			if rank *= 2; worse {
 				rank++
 			}
@@ -154,8 +202,8 @@ func (o *office) choose() {
 		return rank
 	}
 	for n := 0; len(left) > 0; n++ {
-		best := slices.MinFunc(left, func(a, b *store) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(a.node.Name, b.node.Name)) })
-		best.chosen, sites[best.node.Site] = n < keepers, best.node.Site != ""
+		best := slices.MinFunc(left, func(a, b *store) int { return cmp.Or(rank(a, n)-rank(b, n), cmp.Compare(a.node.Name, b.node.Name)) })
+		first, best.chosen, sites[best.node.Site] = cmp.Or(first, best), n < keepers, best.node.Site != ""
 		left = slices.DeleteFunc(left, func(s *store) bool { return s == best })
 	}
 }
@@ -203,31 +251,25 @@ func (o *office) acked(name string, ack *api.TailAck) {
 
 // cramped reports whether the log must grow no more than it has to, for lack of room on the stores.
 func (o *office) cramped() bool {
-	return o.count(func(s *store) bool { return s.chosen && s.short }) > 0 && o.count(func(s *store) bool { return s.chosen && !s.short }) < o.needed()
+	return o.count(func(s *store) bool { return s.chosen && s.short }) > 0 && !o.suffice(func(s *store) bool { return s.chosen && !s.short })
 }
-
-// needed is how many stores must have an entry before it is told. With one alone, its disk might be the one that is old at a restore.
-func (o *office) needed() int { return min(2, len(o.stores)) }
 
 // advance returns how far the log may be told.
 func (o *office) advance() uint64 {
-	var first, second uint64
+	if o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0 {
+		return o.held
+	}
 	for _, s := range o.stores {
-		if errors.Is(s.trouble, errRestored) {
-			return o.held
+		if s.held > o.held && o.suffice(func(other *store) bool { return other.held >= s.held }) {
+			o.held = s.held
 		}
-		first, second = max(first, s.held), max(second, min(first, s.held))
 	}
-	if o.needed() == 1 {
-		second = first
-	}
-	o.held = max(o.held, second)
 	return o.held
 }
 
 // keeping reports whether as many stores keep the log as should.
 func (o *office) keeping() bool {
-	return o.count(func(s *store) bool { return s.held > 0 }) >= o.needed()
+	return o.suffice(func(s *store) bool { return s.held > 0 })
 }
 
 // stalled says why waiting for the stores is of no use at present, if so.
@@ -240,8 +282,12 @@ func (o *office) stalled() error {
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))
-	case o.count(hopeful) < o.needed(), o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
+	case !o.suffice(hopeful) && o.count(hopeful) > 1:
+		return fmt.Errorf("fewer than three matchmakers confirm nothing until stores in two regions or central sites have a copy. Start the stores, or add one elsewhere: %s", o.troubles(failed))
+	case !o.suffice(hopeful):
 		return fmt.Errorf("the matchmakers confirm nothing until two stores have a copy. Start the stores, make room on them, or add new ones: %s", o.troubles(failed))
+	case o.inDoubt(func(s *store) bool { return s.approved || hopeful(s) }):
+		return fmt.Errorf("after a start, fewer than three matchmakers confirm nothing while the silent stores could know more than they. Start or remove those, or add matchmakers: %s", o.troubles(failed))
 	}
 	return nil
 }

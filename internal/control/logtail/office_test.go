@@ -108,3 +108,23 @@ func TestRegionalStoresKeepTheLogOnlyWhileCentralOnesAreAway(t *testing.T) {
 	o.acked("0", &api.TailAck{Held: 1})
 	o.expectKeepers(t, "012")
 }
+
+func TestASmallGroupDoesWithoutARegionSinceItNeverCountsOnThatAlone(t *testing.T) {
+	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: "r"}}
+	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, true)
+	o.list(nodes)
+	turn := func(held uint64, up, down string) {
+		for i := range up {
+			o.lost(down[i:i+1], errors.New("no answer"))
+			check(o.judge(up[i:i+1], new(api.TailStanding), 3))
+			o.claimed(up[i:i+1], false)
+			o.acked(up[i:i+1], &api.TailAck{Held: held})
+		}
+	}
+	if turn(5, "01", "23"); o.stalled() != nil || !o.mayClaim() || !o.inOffice() || o.advance() != 5 {
+		t.Errorf("with the centre up it tells up to %d: %v", o.held, o.stalled())
+	}
+	if turn(9, "23", "01"); o.stalled() == nil || o.advance() != 5 {
+		t.Errorf("it tells up to %d, of which an old disk would not hear at the centre", o.held)
+	}
+}

@@ -20,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
@@ -67,7 +68,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	}
 	defer v.transport.CloseIdleConnections()
 	r := &Recovered{State: backup}
-	if o.BackupOnly {
+	for o.BackupOnly && slices.ContainsFunc(v.silent(), v.unasked) {
 		v.ask(ctx)
 	}
 	// The log can name a store that none of those heard had heard of.
@@ -92,9 +93,9 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		floor = uint64(max(time.Now().Unix(), 0))
 	}
 	r.Successor = r.source().successor(v.heard, floor)
-	if o.BackupOnly {
-		r.Successor.Succession = nil
-	}
+	succession := r.Successor.Succession
+	succession.Drill = v.led && !r.Whole
+	succession.Matchmakers = api.Addresses(slices.Concat(r.Registry.GetDirectory().Servers(api.Role_ROLE_MATCHMAKER, ""), v.directory.Servers(api.Role_ROLE_MATCHMAKER, "")))
 	return r, nil
 }
 
@@ -109,6 +110,7 @@ type survey struct {
 	heard     map[string]*api.TailStanding // by name; nil from a store that keeps no tail
 	at        map[string]string            // the address at which each was heard
 	answers   map[string]error             // by address
+	led       bool                         // some store has a leader at work
 }
 
 func newSurvey(grid *registry.State, o Options) (*survey, error) {
@@ -151,13 +153,13 @@ func (v *survey) silent() []*api.Node {
 
 // ask calls each silent store once.
 func (v *survey) ask(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, max(v.Patience, silence))
+	ctx, cancel := context.WithTimeout(ctx, max(v.Patience, silence)+tail.SettleTime)
 	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	for _, n := range v.silent() {
 		calls.Go(func() {
-			standing, err := v.client(n.Address).Look(ctx, new(api.TailRequest))
+			standing, err := v.client(n.Address).Look(ctx, &api.TailRequest{Settle: true})
 			mu.Lock()
 			defer mu.Unlock()
 			name := standing.GetName()
@@ -165,7 +167,7 @@ func (v *survey) ask(ctx context.Context) {
 				name, err = n.Name, nil
 			}
 			if v.answers[n.Address] = err; err == nil && name != "" && !slices.Contains(v.Without, name) {
-				v.heard[name], v.at[name] = standing, n.Address
+				v.heard[name], v.at[name], v.led = standing, n.Address, v.led || standing.GetLed()
 				v.learn(standing.GetDirectory())
 			}
 		})
@@ -173,13 +175,17 @@ func (v *survey) ask(ctx context.Context) {
 	calls.Wait()
 }
 
+func (v *survey) unasked(n *api.Node) bool {
+	_, asked := v.answers[n.Address]
+	return !asked
+}
+
 func (v *survey) hearAll(ctx context.Context) error {
 	if len(v.stores())+len(v.Addresses) == 0 {
 		return errors.New("the backup is from before any store had joined. Give a store's address with --store, or --backup-only if the grid never had one")
 	}
-	unasked := func(n *api.Node) bool { _, asked := v.answers[n.Address]; return !asked }
 	for began, failures := time.Now(), 0; len(v.silent()) > 0; failures++ {
-		if !slices.ContainsFunc(v.silent(), unasked) {
+		if !slices.ContainsFunc(v.silent(), v.unasked) {
 			if time.Since(began) > v.Patience {
 				return v.silence()
 			}

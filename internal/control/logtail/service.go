@@ -234,7 +234,9 @@ func (s *Service) Lead(ctx context.Context) {
 		var next *Command
 		d := s.Registry.State().GetDirectory()
 		s.update(o, func() {
-			if s.office = o; d != listed {
+			s.office = o
+			if spreads := s.Log.FewVoters(); d != listed || spreads != o.spreads {
+				o.spreads = spreads
 				o.list(d.Servers(api.Role_ROLE_STORE, ""))
 			}
 			o.doubted = o.doubted && s.Log.Small()

@@ -24,12 +24,13 @@ const mostShort = 100_000
 
 // An auditor finds the objects that no store has. Stores count the copies of what they hold, so only the log can tell.
 //
-// Reading the log's whole list is needed only if two stores have changed generation since every object last had two copies.
+// Reading the log's whole list is needed only if a store has been removed, or two have changed generation, since every object last had two copies.
 type auditor struct {
-	node   *node.Node
-	log    *replica.Replica
-	stores *storeclient.Client
-	wake   chan struct{}
+	node      *node.Node
+	log       *replica.Replica
+	stores    *storeclient.Client
+	directory func() *api.Directory
+	wake      chan struct{}
 
 	mu      sync.Mutex
 	last    *audit
@@ -46,8 +47,8 @@ type audit struct {
 
 func (a *audit) clean() bool { return len(a.lost)+len(a.single)+a.unlisted == 0 }
 
-func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client) *auditor {
-	return &auditor{node: n, log: log, stores: stores, wake: make(chan struct{}, 1), changed: make(chan struct{})}
+func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client, directory func() *api.Directory) *auditor {
+	return &auditor{node: n, log: log, stores: stores, directory: directory, wake: make(chan struct{}, 1), changed: make(chan struct{})}
 }
 
 func (a *auditor) token() string {
@@ -56,7 +57,7 @@ func (a *auditor) token() string {
 
 // inspect asks the stores how they stand at this moment.
 func (a *auditor) inspect(ctx context.Context, stores []*api.Node, r reading) storePoll {
-	return storePoll{stores, a.stores.Inspect(ctx, a.token(), stores, r.ticket, r.deep), r}
+	return storePoll{stores, a.stores.Inspect(ctx, a.token(), stores, r.ticket, r.deep), r, roll(a.directory())}
 }
 
 // result returns the audit of the poll's generations, or nil if there is none yet. It waits a moment for a short one.
@@ -90,12 +91,12 @@ func (a *auditor) publish(result *audit) {
 }
 
 // lead keeps the audit current until ctx ends.
-func (a *auditor) lead(ctx context.Context, directory func() *api.Directory) {
+func (a *auditor) lead(ctx context.Context) {
 	defer a.publish(nil)
 	var last *audit
 	var repeat time.Time // zero unless the whole list is to be read again
 	for {
-		d := directory()
+		d := a.directory()
 		p := a.inspect(ctx, d.Servers(api.Role_ROLE_STORE, ""), reading{})
 		if p.surveyed() {
 			if err := a.abandon(ctx, p); err != nil && ctx.Err() == nil {
@@ -209,7 +210,7 @@ func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error 
 var errStoresChanged = errors.New("a store has stopped or changed its generation")
 
 func (a *auditor) count(ctx context.Context, p storePoll, ids []storeclient.ID, into *audit) error {
-	now := storePoll{stores: p.stores, answers: a.stores.Holds(ctx, a.token(), p.stores, ids)}
+	now := storePoll{stores: p.stores, roll: p.roll, answers: a.stores.Holds(ctx, a.token(), p.stores, ids)}
 	if !maps.Equal(now.generations(), p.generations()) {
 		return errStoresChanged
 	}

@@ -95,3 +95,19 @@ func TestARemovalWaitsOutAPassingSingleCopy(t *testing.T) {
 		t.Errorf("got %v, %v", problems, err)
 	}
 }
+
+func TestAnAuditIsNotTrustedOverStoresThatItNeverSaw(t *testing.T) {
+	for name, change := range map[string]func(*storePoll){
+		"two have joined, and are silent": func(p *storePoll) { p.stores = append(p.stores, &api.Node{Name: "d"}, &api.Node{Name: "e"}) },
+		"some have come and gone":         func(p *storePoll) { p.roll = roll(&api.Directory{Revoked: []string{"token"}}) },
+	} {
+		p := soundPoll()
+		p.roll = roll(nil)
+		for _, answer := range p.answers {
+			answer.Standing.Audited = p.generations()
+		}
+		if change(&p); p.cannotHaveLost() {
+			t.Errorf("it is trusted when %s", name)
+		}
+	}
+}

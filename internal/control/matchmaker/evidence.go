@@ -58,7 +58,9 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState, r reading
 			}
 		}
 	}
-	found.stores.answers, found.stores.reading = o.auditor.inspect(asking, storesUp, r).answers, r
+	listed := found.stores.stores
+	found.stores = o.auditor.inspect(asking, storesUp, r)
+	found.stores.stores = listed
 	if found.stores.surveyed() {
 		found.audit = o.auditor.result(ctx, found.stores)
 	}

@@ -55,7 +55,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	peers := newPeers(n)
 	defer peers.close()
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
-	cfg.Files, cfg.Seeds, cfg.Logger = pebbleio.Through(n.Folder), n.MatchmakerAddresses, n.Log
+	cfg.Files, cfg.Logger = pebbleio.Through(n.Folder), n.Log
+	cfg.Seeds = func() []string {
+		return append(n.MatchmakerAddresses(), m.tail.Ledger().GetSuccession().GetMatchmakers()...)
+	}
 	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
 	cfg.MayDemote = func() bool { return m.registry.State().AllReported(queue.Nights) }
 	failed := func(err error) error {
@@ -95,8 +98,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	path, h := members.Login(n.Dialer)
 	n.Mux.Handle(path, forward.leaderOnly(onceKept(tail, h)))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
-	auditor := newAuditor(n, log, stores)
-	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
+	auditor := newAuditor(n, log, stores, func() *api.Directory { return m.registry.State().GetDirectory() })
+	kept := &copies{auditor: auditor, directory: auditor.directory}
 	receipts := kept.receipts(members.Nodes)
 	members.MayRemoveStore = kept.mayRemove
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known, Kept: tail.Await, Unkept: tail.Unkept})
@@ -144,9 +147,7 @@ func Run(ctx context.Context, n *node.Node) error {
 					tail.Lead,
 					users.Lead,
 					stranded.Lead,
-					func(ctx context.Context) {
-						auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() })
-					},
+					auditor.lead,
 					archive.Lead,
 					func(ctx context.Context) { rewindTime(ctx, log) },
 					disk.lead,

@@ -1,6 +1,9 @@
 package matchmaker
 
 import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,12 +16,21 @@ type storePoll struct {
 	stores  []*api.Node
 	answers map[string]storeclient.Holding
 	reading reading // that they were asked for
+	roll    string  // as roll gives it
+}
+
+// rollKey is where Generations have the roll, and is no store's name.
+const rollKey = ""
+
+// roll changes whenever a store is removed, since that revokes its token. The stores' generations do not show one that came and went.
+func roll(d *api.Directory) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, d.GetRevoked(), d.GetKeyIds())))
 }
 
 func (p storePoll) generations() storeclient.Generations {
-	generations := storeclient.Generations{}
-	for name, answer := range p.answers {
-		generations[name] = answer.Generation
+	generations := storeclient.Generations{rollKey: p.roll}
+	for _, store := range p.stores {
+		generations[store.GetName()] = cmp.Or(p.answers[store.GetName()].Generation, "silent")
 	}
 	return generations
 }
@@ -103,7 +115,7 @@ func (p storePoll) remember() bool {
 	})
 }
 
-// cannotHaveLost reports whether at most one store has come, gone or changed since every object had two copies, with no restore between.
+// cannotHaveLost reports whether at most one store has come, fallen silent or changed since every object had two copies, with no removal or restore between.
 func (p storePoll) cannotHaveLost() bool {
 	if !p.every(func(_ string, s *storeclient.Standing) bool { return s == nil || !s.Revived }) {
 		return false
@@ -113,6 +125,6 @@ func (p storePoll) cannotHaveLost() bool {
 		either := maps.Clone(now)
 		maps.Copy(either, s.Audited)
 		maps.DeleteFunc(either, func(name, _ string) bool { return now[name] == s.Audited[name] })
-		return s.Audited == nil || len(either) > 1
+		return s.Audited == nil || s.Audited[rollKey] != p.roll || len(either) > 1
 	})
 }

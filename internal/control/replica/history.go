@@ -47,6 +47,13 @@ func (r *Replica) Small() bool {
 	return r.core.Small()
 }
 
+// FewVoters reports whether the group would be Small after a start.
+func (r *Replica) FewVoters() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.FewVoters()
+}
+
 // AlwaysSmall reports whether the group is Small, and did not get so by removing members.
 func (r *Replica) AlwaysSmall() bool {
 	r.mu.Lock()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -77,7 +78,12 @@ func (r *Replica) serveLink(l *link) {
 				<-l.queue
 			}
 			r.cfg.Logger.Debug("cannot reach a matchmaker", "address", l.address, "error", err)
-			r.do(func() { r.core.Unreachable(l.address) })
+			r.do(func() {
+				if errors.Is(err, syscall.ECONNREFUSED) {
+					r.core.Refused(l.address)
+				}
+				r.core.Unreachable(l.address)
+			})
 		}
 		select {
 		case <-r.running.Done():

@@ -36,6 +36,7 @@ type Server struct {
 
 	disk     *Disk // nil until it is needed, and after an error
 	headroom atomic.Int64
+	calls    calls
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -95,13 +96,18 @@ func (s *Server) use(ctx context.Context, fn func(*Disk) error) error {
 
 func (s *Server) describe(standing *api.TailStanding) *api.TailStanding {
 	d := s.node.Directory()
-	standing.Name, standing.Directory = s.node.Name, &api.Directory{Epoch: d.GetEpoch(), Nodes: d.Servers(api.Role_ROLE_STORE, "")}
+	standing.Name, standing.Directory = s.node.Name, &api.Directory{Epoch: d.GetEpoch(), Nodes: append(d.Servers(api.Role_ROLE_STORE, ""), d.Servers(api.Role_ROLE_MATCHMAKER, "")...)}
 	return standing
 }
 
 // Look implements api.TailHandler.
-func (s *Server) Look(ctx context.Context, _ *api.TailRequest) (standing *api.TailStanding, err error) {
-	err = s.use(ctx, func(d *Disk) error { standing = s.describe(d.Standing()); return nil })
+func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.TailStanding, err error) {
+	led := req.GetSettle() && s.calls.settle(ctx)
+	err = s.use(ctx, func(d *Disk) error {
+		standing = s.describe(d.Standing())
+		standing.Led = led
+		return nil
+	})
 	return standing, err
 }
 
@@ -131,6 +137,8 @@ func (s *Server) Fetch(ctx context.Context, _ *api.TailRequest, out *connect.Ser
 func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.TailAppend, api.TailAck]) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	call, end := s.calls.begin(cancel)
+	defer end()
 	arrived := make(chan *api.TailAppend, 64)
 	go func() {
 		defer cancel()
@@ -157,8 +165,12 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 		for range len(arrived) {
 			batch = append(batch, <-arrived)
 		}
+		call.hear()
 		var ack *api.TailAck
 		err := s.use(ctx, func(d *Disk) (err error) {
+			if ctx.Err() != nil {
+				return errFenced
+			}
 			if ack, err = d.Append(batch...); err != nil {
 				return err
 			}

@@ -48,7 +48,7 @@ func (c *Core) Lacks(m Mark) bool {
 
 // Small reports whether the disks that may be put back at one time could be all that this member asks.
 // That is a doubt about the disk at the start, so a group that shrinks while this member takes part does not become small.
-func (c *Core) Small() bool { return c.fewVoters() && !c.wasLarge }
+func (c *Core) Small() bool { return c.FewVoters() && !c.wasLarge }
 
 // AlwaysSmall reports whether the group is small, and did not get so by removing members.
 func (c *Core) AlwaysSmall() bool {
@@ -56,7 +56,8 @@ func (c *Core) AlwaysSmall() bool {
 	return c.Small() && len(m.GetMembers())+len(m.GetRemoved()) <= 2
 }
 
-func (c *Core) fewVoters() bool { return c.applied.GetMembership().voters() <= 2 }
+// FewVoters reports whether the group would be Small after a start.
+func (c *Core) FewVoters() bool { return c.applied.GetMembership().voters() <= 2 }
 
 func (c *Core) noteSize() {
 	c.wasLarge = c.wasLarge || c.lead != raft.None && !c.behind() && c.known.voters() > 2
@@ -72,7 +73,7 @@ func (c *Core) Outdate(sign string) {
 // includes this member, and its log holds no change.
 func (c *Core) indispensable() bool {
 	m := c.applied.GetMembership()
-	return c.fewVoters() && m.isVoter(c.id()) && c.work.lastChange <= m.Since.Index && c.work.snapshot == nil
+	return c.FewVoters() && m.isVoter(c.id()) && c.work.lastChange <= m.Since.Index && c.work.snapshot == nil
 }
 
 // noteNewer judges the disk by a membership that it has not applied. Any start from
@@ -123,8 +124,17 @@ func (c *Core) receiveForeign(env *Envelope) {
 			c.suspend()
 		}
 	}
+	// Once they are known to have a leader, their silence may be only a pause.
+	if g := &c.recovery; r.Led || len(g.atWork) > 0 && !waitsForUs {
+		g.atWork[env.Address] = true
+	} else {
+		delete(g.atWork, env.Address)
+	}
 	c.seedSettled(env.Address)
 }
+
+// Refused reports that nothing listens at an address.
+func (c *Core) Refused(address string) { delete(c.recovery.atWork, address) }
 
 // suspend takes the member out of Raft until it has recovered anew.
 func (c *Core) suspend() {
@@ -143,6 +153,9 @@ func (c *Core) barred() string {
 	case c.ticks < g.rival.until:
 		return fmt.Sprintf("the matchmaker at %s belongs to another group of this grid, and only one may run. "+
 			"Restore a backup on one matchmaker, with all others stopped, and then start those with empty folders", g.rival.address)
+	case len(g.atWork) > 0:
+		return fmt.Sprintf("the matchmaker at %s was at work in another group of this grid, and only one may run. It is silent, and may be only paused or cut off. "+
+			"If it has been stopped for good, start this one again", slices.Min(slices.Collect(maps.Keys(g.atWork))))
 	case c.leftBehind():
 		return fmt.Sprintf("it has moved to %s, and this is its old folder; it takes part again if the member stays silent there", g.movedTo)
 	case c.ticks < g.twin.until:

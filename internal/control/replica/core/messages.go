@@ -43,6 +43,7 @@ func (c *Core) Receive(env *Envelope) {
 		c.receiveForeign(env)
 		return
 	}
+	delete(c.recovery.atWork, env.Address)
 	if c.learn(env.GetProbe().GetMembership()); c.err != nil {
 		return
 	}

@@ -44,10 +44,11 @@ type recovery struct {
 	seeds     map[string]bool // addresses that have neither answered nor refused
 	foreigner string          // a member of another group that answered
 	rival     rival
-	twin      rival  // another process with this member's name
-	movedTo   string // where the member has gone from this disk and address
-	stayedAt  uint64 // the last tick at which it had not
-	reached   bool   // a probe has been answered, so the others can reach this address
+	atWork    map[string]bool // the addresses of rivals that had a leader, and are not known to have stopped
+	twin      rival           // another process with this member's name
+	movedTo   string          // where the member has gone from this disk and address
+	stayedAt  uint64          // the last tick at which it had not
+	reached   bool            // a probe has been answered, so the others can reach this address
 
 	led    uint64 // the last tick at which a report told of a leader that is free to change the membership
 	probed uint64 // the tick of the last probe
@@ -61,7 +62,7 @@ type report struct {
 }
 
 func (c *Core) startRecovery() {
-	c.recovery = recovery{pending: true, lost: map[string]bool{}, seeds: map[string]bool{}}
+	c.recovery = recovery{pending: true, lost: map[string]bool{}, seeds: map[string]bool{}, atWork: map[string]bool{}}
 	c.recovery.spare = c.newID()
 	for _, address := range c.cfg.Seeds() {
 		if address != c.cfg.Address {
@@ -134,7 +135,7 @@ func (c *Core) probe() {
 		}
 		p.Claim = g.pending && c.ticks > g.led+claimTicks && c.barred() == ""
 	}
-	addresses := slices.Clone(c.cfg.Seeds())
+	addresses := slices.AppendSeq(slices.Clone(c.cfg.Seeds()), maps.Keys(g.atWork))
 	for _, m := range c.known.GetMembers() {
 		addresses = append(addresses, m.Address, c.seatOf(m.Id))
 	}
@@ -207,7 +208,7 @@ func (c *Core) learn(m *Membership) {
 		return
 	}
 	// A change at an index where this member has applied another entry is of another history, and the smaller group yields.
-	if m != c.applied.GetMembership() && m.Since.Index <= c.applied.GetPosition().GetIndex() && !c.fewVoters() && !c.outdated {
+	if m != c.applied.GetMembership() && m.Since.Index <= c.applied.GetPosition().GetIndex() && !c.FewVoters() && !c.outdated {
 		return
 	}
 	c.keepClaims(m)

@@ -340,3 +340,29 @@ func TestAMemberWhoseClaimIsForgottenClaimsAgain(t *testing.T) {
 		restartAll(others)
 	})
 }
+
+func TestARestoredMemberThatHasHeardALeaderWaitsThroughItsSilence(t *testing.T) {
+	eachStory(t, 4, func(w *world) {
+		w.awaitWhole()
+		drill, live := w.members[3], w.members[:3]
+		drill.stop(true)
+		w.runFor(10 * time.Second)
+		drill.replaceDisk(vfs.NewCrashableMem())
+		drill.stop(true)
+		d := drill.openDisk()
+		_, err := d.Found(2, &core.Member{Id: 2, Name: drill.name, Address: drill.address, Voter: true}, false, &core.Batch{})
+		must(errors.Join(err, d.Close()))
+		restartAll(w.members[3:])
+		w.runFor(5 * time.Second)
+		for _, m := range live {
+			m.stop(true)
+			m.refuses = false
+		}
+		w.runFor(30 * time.Second)
+		if !drill.life.core.Status().Barred {
+			panic("it has taken silence for the end of the other group")
+		}
+		drill.replaceDisk(vfs.NewCrashableMem())
+		restartAll(w.members)
+	})
+}
