@@ -83,8 +83,7 @@ func (s *Scheduler) repost(f *state.File, r *state.Region, before state.Blocks) 
 	}
 	for _, rd := range f.Readers {
 		if j := rd.Job; before.Covers(j.Columns) != now.Covers(j.Columns) || !s.state.Planned() {
-			s.matcher.PlaceIn(j, r)
-			s.stocks.note(j)
+			s.placeAgain(j, r, !now.Covers(j.Columns))
 		}
 	}
 }

@@ -38,6 +38,7 @@ type Scheduler struct {
 	sweep    sweep
 	races    races
 	stocks   Stocks
+	unplaced unplaced
 	review   float64 // when the periodic review is next due
 }
 
@@ -45,7 +46,7 @@ type Scheduler struct {
 func New(cfg Config, source Source) (*Scheduler, error) {
 	s := &Scheduler{
 		state: state.NewGrid(source), tasks: map[uint64]*state.Task{}, jobs: map[jobNumber]*state.Job{}, runs: map[AttemptID]*state.Run{},
-		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{},
+		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{}, unplaced: unplaced{queued: map[spot]bool{}},
 	}
 	s.stocks = Stocks{s: s, aside: map[JobID]*asideJob{}}
 	s.stager = staging.New(s.state)
@@ -116,6 +117,7 @@ func (s *Scheduler) Due() float64 {
 func (s *Scheduler) Match() (bound []Binding, more bool) {
 	more = s.stocks.clear()
 	more = s.fill() || more
+	more = s.placeWide() || more
 	if s.stager.Greeting() {
 		s.rebalanceIfChanged()
 		s.stager.Greet(s.place)

@@ -173,7 +173,7 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	}
 	l := first.Spots[r.Index].Lane
 	l.Starved = cmp.Or(l.Starved, m.Now)
-	if !m.reserves(first, t, m.Now-l.Starved) {
+	if !m.reserves(first, t, m.Now-l.Starved) || followsItsLike(first, p) {
 		return b.First(q)
 	}
 	m.Reserve(p, first)
@@ -186,6 +186,14 @@ func (m *Matcher) reserves(j *state.Job, t state.Tier, starved float64) bool {
 		return false
 	}
 	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.Lag(j.Task.Owner) > m.Weights.Lag)
+}
+
+// followsItsLike reports whether p runs only jobs of j's task, of which any would leave room for j. Then j gains nothing if the rest of p stands idle.
+func followsItsLike(j *state.Job, p *state.Pilot) bool {
+	return len(p.Runs) > 0 && !j.Merge() && !slices.ContainsFunc(p.Runs, func(v *state.Run) bool {
+		return v.Job.Task != j.Task || j.Need.Cores > v.Job.Need.Cores || j.Need.Memory > v.Job.Need.Memory || j.Need.GPUs > v.Job.Need.GPUs ||
+			j.Need.Disk > v.Job.Need.Disk+p.Free.Disk
+	})
 }
 
 // overtake returns a job that goes before the first of a board, if there is one.

@@ -101,7 +101,7 @@ func (p *Stager) nextDue(r *state.Region) (first *state.Job, next *state.File, f
 		if first != nil && (first.Express && !j.Express || first.Express == j.Express && cost >= least) {
 			continue
 		}
-		at := slices.IndexFunc(j.Inputs, func(in state.Input) bool { return in.File.Lacks(r, j.Columns) })
+		at := nextLacking(j, r)
 		want := j.Columns.Want()
 		if at < 0 || j.Task.Owner.Delayed > 0 && !j.Express && !j.Inputs[at].File.Copied(want) || !p.orderable(j.Inputs[at].File, want) {
 			continue
@@ -111,6 +111,19 @@ func (p *Stager) nextDue(r *state.Region) (first *state.Job, next *state.File, f
 		}
 	}
 	return first, next, from
+}
+
+// nextLacking returns the index of an input that r has yet to order, or -1. For a wide job it goes on from the last that it found.
+func nextLacking(j *state.Job, r *state.Region) int {
+	for i := range j.Inputs {
+		if at := (int(j.Sought) + i) % len(j.Inputs); j.Inputs[at].File.Lacks(r, j.Columns) {
+			if j.ManyInputs() {
+				j.Sought = int32(at)
+			}
+			return at
+		}
+	}
+	return -1
 }
 
 // creditDue lets due jobs have as many bytes of r's link as others have just had.

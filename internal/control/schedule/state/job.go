@@ -51,6 +51,7 @@ type Job struct {
 	Class   *Class
 	Need    Size
 	Inputs  []Input
+	Sought  int32      // the last of many that was found lacking
 	Bytes   int64      // of their files
 	Columns *Selection // that it is staged for
 	Wants   int64      // the bytes of that, while it waits

@@ -27,6 +27,9 @@ const MaxCuts = 127
 // Divisible reports whether j may be cut.
 func (j *Job) Divisible() bool { return j.CutFrom < j.End }
 
+// ManyInputs reports whether j has too many to go through for each of them.
+func (j *Job) ManyInputs() bool { return len(j.Inputs) > 128 }
+
 // Copies reports whether all of j's steps are reused. It is then not worth cutting, and tells nothing of how long others take.
 func (j *Job) Copies() bool { return j.Sparse && len(j.Inputs) == 0 }
 
