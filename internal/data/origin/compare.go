@@ -114,6 +114,9 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 	}
 	t.settle(p, listed)
 	tree, sum, err := hashCopy(ctx, p, t.archive, file)
+	if err == nil && kept == nil {
+		kept, err = t.archive.Adler32(ctx, name)
+	}
 	if err == nil && hashServers(ctx, p, listed, file).dissent(tree.Hash) != "" {
 		err = errCopiesDiffer
 	} else if err == nil && kept != nil && *kept != sum {

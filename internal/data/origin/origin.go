@@ -70,7 +70,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		return archive.KeepRoster(ctx, s.archive, func() time.Duration { return n.Directory().Lease() })
 	}
 	return n.Serve(ctx, s.followEgressCap, keepRoster, func(running context.Context) error {
-		s.trees.tape.Run(running, func(err error) { _ = s.trees.trouble.note(err) })
+		s.trees.tape.Run(running, s.trees.trouble.noteOfTape)
 		<-running.Done()
 		cancel() // hashing outlives the request that began it, but not the server
 		return nil

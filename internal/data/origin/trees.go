@@ -152,6 +152,9 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 			return nil, err
 		}
 		copies, err := others()
+		if err == nil && unchecked && adler32 == nil { // the archive may have been refusing the file, and not the question
+			adler32, err = t.keptAdler32(file)
+		}
 		repeated := slices.Contains(earlier, r.crc)
 		believed := repeated || adler32 != nil && *adler32 == r.adler32 || content.HashFrom(file.GetHash()) == r.tree.Hash || copies.has(r.tree.Hash)
 		earlier = append(earlier, r.crc)

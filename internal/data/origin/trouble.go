@@ -34,6 +34,7 @@ type trouble struct {
 	mu         sync.Mutex
 	aside      map[string]verdict // by key
 	latest     verdict            // of the failures that may pass
+	ofTape     verdict            // which the reads that fail because of it must not hide
 	asked      int                // calls that wait for the archive
 	quietSince time.Time
 	mentioned  time.Time
@@ -86,13 +87,19 @@ func (t *trouble) acquit(file *api.File) {
 
 // note reports err for a lease, and returns it.
 func (t *trouble) note(err error) error {
+	t.noteIn(&t.latest, err)
+	return err
+}
+
+func (t *trouble) noteOfTape(err error) { t.noteIn(&t.ofTape, err) }
+
+func (t *trouble) noteIn(latest *verdict, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.latest.at) > t.node.Directory().Lease() {
+	if time.Since(latest.at) > t.node.Directory().Lease() {
 		t.node.Log.Warn(err.Error())
 	}
-	t.latest = verdict{err: err, at: time.Now()}
-	return err
+	*latest = verdict{err: err, at: time.Now()}
 }
 
 // mention logs err, at most once a lease, and returns it. It is not reported, since the origin may be sound.
@@ -121,8 +128,10 @@ func (t *trouble) problems() (problems []string) {
 	lease := t.node.Directory().Lease()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if time.Since(t.latest.at) < lease {
-		problems = append(problems, t.latest.err.Error())
+	for _, v := range []verdict{t.ofTape, t.latest} {
+		if time.Since(v.at) < lease {
+			problems = append(problems, v.err.Error())
+		}
 	}
 	if quiet := time.Since(t.quietSince); t.asked > 0 && quiet > reportSilence {
 		problems = append(problems, fmt.Sprintf("the archive has sent nothing for %v; requests that wait for it: %d", quiet.Round(reportSilence), t.asked))

@@ -20,7 +20,7 @@ import (
 
 const (
 	tapeDiscovery = "/.well-known/wlcg-tape-rest-api"
-	tapeBatch     = 1000 // paths in one request
+	tapeBatch     = 500 // paths in one request: dCache's default limit
 	// A recall is sent once no file has joined it for tapeQuiet, or its first has waited for tapeGather.
 	tapeQuiet, tapeGather = 2 * time.Second, 30 * time.Second
 	// tapeMemory is how long a file is read with no new question, and how long an API that has failed is left alone.
@@ -45,6 +45,7 @@ type Tape struct {
 	wanted    chan *tapeFile // to be recalled
 	ended     <-chan struct{}
 	recalling atomic.Int64
+	slow      atomic.Bool // to locate files, so that readers do not wait for that
 	report    func(error)
 
 	mu    sync.Mutex
@@ -52,7 +53,8 @@ type Tape struct {
 }
 
 type tapeFile struct {
-	path    string        // on the server
+	path    string // on the server
+	asked   time.Time
 	located chan struct{} // closed once offline is set
 	offline bool
 	expiry  *time.Timer
@@ -114,17 +116,30 @@ func (t *Tape) locate(ctx context.Context, name string) *tapeFile {
 	t.mu.Lock()
 	f, known := t.files[full]
 	if !known {
-		f = &tapeFile{path: full, located: make(chan struct{}), ready: make(chan struct{})}
+		f = &tapeFile{path: full, asked: time.Now(), located: make(chan struct{}), ready: make(chan struct{})}
 		t.files[full] = f
 	}
 	t.mu.Unlock()
 	if !known {
-		t.send(t.asked, f)
+		go t.send(t.asked, f)
 	}
-	if !closed(ctx, f.located) || !f.offline {
-		return nil
+	glance, cancel := context.WithDeadline(ctx, f.asked.Add(tapeGlance))
+	defer cancel()
+	if !t.slow.Load() {
+		closed(glance, f.located)
 	}
-	return f
+	select {
+	case <-f.located:
+		if f.offline {
+			return f
+		}
+	default: // if its read fails, the next one has the answer
+		if ctx.Err() == nil {
+			t.slow.Store(true)
+			t.report(errors.New("it is slow to say where files are, so until it has, each is read as if it were on disk"))
+		}
+	}
+	return nil
 }
 
 func (t *Tape) forget(f *tapeFile) {
@@ -256,20 +271,17 @@ func (t *Tape) call(ctx context.Context, u *url.URL, question, answer any) error
 func (t *Tape) answer(ctx context.Context) {
 	for failed := (time.Time{}); ctx.Err() == nil; {
 		files := gather(ctx, t.asked, time.Millisecond)
-		var places []struct{ Path, Locality string }
+		began := time.Now()
 		if endpoint := t.endpoint.Load(); endpoint != nil && time.Since(failed) > tapeMemory {
-			brief, cancel := context.WithTimeout(ctx, tapeGlance)
-			if err := t.call(brief, endpoint.JoinPath("archiveinfo"), map[string]any{"paths": slices.Sorted(maps.Keys(files))}, &places); err != nil {
+			left, err := inParts(files, func(some map[string]*tapeFile) error { return t.askWhere(ctx, endpoint, some) })
+			if err != nil {
 				t.report(fmt.Errorf("cannot ask where files are, so each is read as if it were on disk: %w", err))
+			}
+			if len(left) == len(files) {
 				failed = time.Now()
 			}
-			cancel()
 		}
-		for _, place := range places {
-			if f := files[path.Clean(place.Path)]; f != nil {
-				f.offline = strings.EqualFold(place.Locality, "TAPE")
-			}
-		}
+		t.slow.Store(time.Since(began) > tapeGlance)
 		for _, f := range files {
 			f.expiry = time.AfterFunc(tapeMemory, func() { t.forget(f) })
 			close(f.located)
@@ -277,25 +289,84 @@ func (t *Tape) answer(ctx context.Context) {
 	}
 }
 
+func (t *Tape) askWhere(ctx context.Context, endpoint *url.URL, files map[string]*tapeFile) error {
+	var places []struct{ Path, Locality string }
+	err := t.call(ctx, endpoint.JoinPath("archiveinfo"), map[string]any{"paths": slices.Sorted(maps.Keys(files))}, &places)
+	for _, place := range places {
+		if f := files[path.Clean(place.Path)]; f != nil {
+			f.offline = strings.EqualFold(place.Locality, "TAPE")
+		}
+	}
+	return err
+}
+
+// inParts makes a request about some files. One that fails is halved, since a server may refuse it for its size or for one of its paths,
+// and has no fixed way to say so. It gives up after tapePatience, or once a few single files have failed in a row. It returns those that are left.
+func inParts(files map[string]*tapeFile, request func(map[string]*tapeFile) error) (left map[string]*tapeFile, failure error) {
+	const mostSingles = 3
+	left = maps.Clone(files)
+	parts := [][]string{slices.Sorted(maps.Keys(files))}
+	for singles, moved := 0, time.Now(); len(left) > 0 && len(parts) > 0 && singles < mostSingles && time.Since(moved) < tapePatience; {
+		paths, some := parts[0], map[string]*tapeFile{}
+		for _, name := range paths {
+			some[name] = files[name]
+		}
+		switch err := request(some); {
+		case err == nil:
+			singles, moved, parts = 0, time.Now(), parts[1:]
+			for _, name := range paths {
+				delete(left, name)
+			}
+		case len(paths) == 1:
+			singles, failure, parts = singles+1, err, parts[1:]
+		default:
+			failure, parts = err, slices.Replace(parts, 0, 1, paths[:len(paths)/2], paths[len(paths)/2:])
+		}
+	}
+	if len(left) == 0 {
+		return nil, nil
+	}
+	return left, failure
+}
+
 func (f *tapeFile) finish() {
 	f.expiry.Reset(tapeMemory)
 	close(f.ready)
 }
 
-// recall asks for some files in one request, and lets each be read as soon as it has come.
+// recall asks for some files, in one request if the server takes that, and lets each be read as soon as it has come.
 func (t *Tape) recall(ctx context.Context, files map[string]*tapeFile) {
 	t.recalling.Add(int64(len(files)))
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	refused, err := inParts(files, func(some map[string]*tapeFile) error {
+		request, err := t.stage(ctx, some)
+		if err == nil {
+			requests.Go(func() { t.giveUp(some, t.follow(ctx, request, some)) })
+		}
+		return err
+	})
+	t.giveUp(refused, err)
+}
+
+// giveUp lets the files that have not come be read all the same.
+func (t *Tape) giveUp(files map[string]*tapeFile, err error) {
+	if err != nil {
+		t.report(fmt.Errorf("cannot recall files, so each is read as if it were on disk: %w", err))
+	}
+	t.recalling.Add(-int64(len(files)))
+	for _, f := range files {
+		f.finish()
+	}
+}
+
+// follow takes each file out of files as its recall ends.
+func (t *Tape) follow(ctx context.Context, request *url.URL, files map[string]*tapeFile) (err error) {
 	finish := func(f *tapeFile) {
 		delete(files, f.path)
 		t.recalling.Add(-1)
 		f.finish()
 	}
-	defer func() {
-		for _, f := range files {
-			finish(f)
-		}
-	}()
-	request, err := t.stage(ctx, files)
 	for began, failures := time.Now(), 0; err == nil && len(files) > 0 && sleep(ctx, min(max(time.Since(began)/10, time.Second), tapeMemory)); {
 		if took := time.Since(began); took > tapeOverdue {
 			t.report(fmt.Errorf("%d files have yet to come, %.0f hours after they were recalled", len(files), took.Hours()))
@@ -306,9 +377,7 @@ func (t *Tape) recall(ctx context.Context, files map[string]*tapeFile) {
 			err = nil
 		}
 	}
-	if err != nil {
-		t.report(fmt.Errorf("cannot recall files, so each is read as if it were on disk: %w", err))
-	}
+	return err
 }
 
 // poll calls finish with each of the files whose recall has ended.

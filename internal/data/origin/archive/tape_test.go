@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"sync"
@@ -83,4 +85,49 @@ func TestABrokenTapeAPIFailsNoRead(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestARefusedRequestIsMadeSmaller(t *testing.T) {
+	for _, call := range []string{"/stage", "/archiveinfo"} {
+		synctest.Test(t, func(t *testing.T) {
+			site := &remotetest.Tape{Disk: http.HandlerFunc(anyFile), Mount: time.Minute}
+			read, _ := onTape(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				body, _ := io.ReadAll(r.Body)
+				if strings.HasSuffix(r.URL.Path, call) && (bytes.Count(body, []byte(".tape")) > 20 || bytes.Contains(body, []byte("/13.tape"))) {
+					w.WriteHeader(http.StatusForbidden)
+					return
+				}
+				r.Body = io.NopCloser(bytes.NewReader(body))
+				site.ServeHTTP(w, r)
+			}))
+			var readers sync.WaitGroup
+			for i := range 100 {
+				readers.Go(func() {
+					if err := read(fmt.Sprint(i, ".tape")); (err != nil) != (i == 13) {
+						t.Errorf("%s: file %d: %v", call, i, err)
+					}
+				})
+			}
+			readers.Wait()
+		})
+	}
+}
+
+func TestASlowAnswerOfWhereAFileIsStillLeadsToItsRecall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		site := &remotetest.Tape{Disk: http.HandlerFunc(anyFile), Mount: time.Minute}
+		read, _ := onTape(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/archiveinfo") {
+				sleep(t.Context(), 4*tapeGlance)
+			}
+			site.ServeHTTP(w, r)
+		}))
+		began := time.Now()
+		says(t, read("a.tape"), "403")
+		if check(t, read("on-disk")); time.Since(began) > tapeGlance {
+			t.Errorf("a file on disk was read after %v", time.Since(began))
+		}
+		time.Sleep(4 * tapeGlance)
+		check(t, read("a.tape"))
+	})
 }

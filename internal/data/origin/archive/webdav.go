@@ -99,18 +99,23 @@ func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) 
 }
 
 // Adler32 asks as RFC 3230 says. A server that keeps no checksums may refuse the question, as XRootD does with 405.
+// Some of those refusals may be of the file, so that there is none holds only if it is said again once the file has been read.
 func (d webDAV) Adler32(ctx context.Context, name string) (*uint32, error) {
-	resp, err := d.do(ctx, http.MethodHead, d.url(name), http.Header{"Want-Digest": {"adler32"}}, nil)
+	resp, err := d.ask(ctx, http.MethodHead, d.url(name), http.Header{"Want-Digest": {"adler32"}}, "")
 	if errors.Is(err, ErrInvalid) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
-	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusUnauthorized || code > http.StatusNotImplemented {
-		return nil, d.refusal(name, resp)
+	switch resp.StatusCode {
+	case http.StatusOK:
+		return remote.Adler32(resp), nil
+	case http.StatusNoContent, http.StatusBadRequest, http.StatusForbidden, http.StatusNotFound, http.StatusMethodNotAllowed,
+		http.StatusNotAcceptable, http.StatusGone, http.StatusNotImplemented:
+		return nil, nil
 	}
-	return remote.Adler32(resp), nil
+	return nil, d.refusal(name, resp)
 }
 
 // plainFile asks about a file by HEAD. Some servers answer that for a folder too, but none gives a part of one.
