@@ -18,7 +18,7 @@ const (
 
 // Clip returns as much of a machine's words as the grid keeps.
 func Clip(text string) string {
-	if len(text) <= maxText {
+	if text = Text(text); len(text) <= maxText {
 		return text
 	}
 	return strings.ToValidUTF8(text[:maxText-len("…")], "") + "…"

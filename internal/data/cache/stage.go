@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -318,7 +317,7 @@ func (s *stager) failing() (failing []*api.Unavailable) {
 	defer s.mu.Unlock()
 	for _, o := range s.queue {
 		if o.failure != nil && len(failing) < most {
-			failing = append(failing, &api.Unavailable{File: o.GetFile().GetId(), Reason: strings.ToValidUTF8(o.failure.Error(), "?")})
+			failing = append(failing, &api.Unavailable{File: o.GetFile().GetId(), Reason: api.Text(o.failure.Error())})
 		}
 	}
 	return failing

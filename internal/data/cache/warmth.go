@@ -55,7 +55,7 @@ func (c *Cache) tell(ctx context.Context) error {
 		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable())+len(req.GetMeasured()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
 		quiet := time.Since(told)
 		if c.tellNow.Swap(false) || news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
-			resp := persist(ctx, c, 0, leader.Tell, req)
+			resp := persist(ctx, c, 0, leader.Tell, api.Sendable(req))
 			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
 			if resp != nil && !reset {
 				c.Blocks.Settle(resp.GetRetained())

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 )
 
@@ -104,7 +105,7 @@ func (rd *Reader) ask(ctx context.Context, q question, fetch Fetch) (none reply,
 	}
 	rd.keep(h)
 	if answer.Problem != "" {
-		return none, BadFileError(answer.Problem)
+		return none, BadFileError(api.Clip(answer.Problem))
 	}
 	return answer, nil
 }

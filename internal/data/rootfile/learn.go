@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go-hep.org/x/hep/groot/riofs"
 
@@ -16,6 +17,12 @@ import (
 // or not yet, unless the program has finished. Its errors are those of Count.
 func (rd *Reader) Learn(ctx context.Context, f File, read Ranges, finished bool) (*api.Selection, error) {
 	r, err := rd.askBriefly(ctx, question{Size: f.Size, Learn: true, Finished: finished, Read: read}, f.Fetch)
+	if !utf8.ValidString(r.Learned.Tree) {
+		r.Learned = selection{}
+	}
+	for i, name := range r.Learned.Columns { // a name that is not UTF-8 becomes a pattern that matches it
+		r.Learned.Columns[i] = strings.ToValidUTF8(name, "*")
+	}
 	return api.NewSelection(r.Learned.Tree, r.Learned.Columns), err
 }
 

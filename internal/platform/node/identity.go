@@ -266,7 +266,7 @@ func (n *Node) poll(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
 	defer cancel()
 	resp, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Watch(ctx,
-		&api.WatchRequest{Epoch: n.Directory().Epoch, Status: status, HoldS: hold.Seconds()})
+		&api.WatchRequest{Epoch: n.Directory().Epoch, Status: api.Sendable(status), HoldS: hold.Seconds()})
 	if err != nil || resp.Directory == nil {
 		return err
 	}

@@ -106,7 +106,7 @@ func (f *Factory) request(trial bool, lendable int, problem string) *api.OfferRe
 	}
 	return &api.OfferRequest{
 		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
-		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: idle, Problem: strings.ToValidUTF8(problem, "?"), Holding: f.holding(lendable),
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: idle, Problem: api.Text(problem), Holding: f.holding(lendable),
 		Machine: &api.Machine{
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
 			Total: api.NewResources(asked.Or(had.Vector).Min(had.Or(asked))),
@@ -136,14 +136,14 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 		lendable, problem = 0, f.release.lack
 	}
 	likely, allowed := f.request(false, lendable, problem), f.request(true, lendable, problem)
-	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, likely)
+	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, api.Sendable(likely))
 	if err != nil {
 		return nil, fmt.Errorf("ask the matchmaker: %w", err)
 	}
 	if answer.GetWanted() > 0 || lendable == 0 || !f.seen.trialDue() || proto.Equal(likely, allowed) {
 		return answer, nil
 	}
-	if trial, err := f.demand.Offer(ctx, allowed); err == nil { // or else in the next cycle
+	if trial, err := f.demand.Offer(ctx, api.Sendable(allowed)); err == nil { // or else in the next cycle
 		trial.Left, trial.Wanted = append(trial.Left, answer.GetLeft()...), min(trial.GetWanted(), 1)
 		proto.Merge(trial, &api.OfferResponse{SentBytes: answer.GetSentBytes()})
 		f.seen.trying, answer = trial.GetWanted() > 0, trial

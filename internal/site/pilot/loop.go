@@ -147,7 +147,7 @@ func (l *loop) ask(ctx context.Context) {
 	l.peeks, req.FindsSlow = nil, l.findsSlow()
 	l.health.describe(req)
 	l.custody.Amend(req, l.free)
-	fit(req)
+	req = fit(req)
 	// Spread, so that pilots that came together do not renew together.
 	hold := lease/3 - rand.N(lease/12+1)
 	if limit := l.cfg.IdleExit; limit > 0 && len(l.slots) == 0 {

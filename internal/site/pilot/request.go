@@ -13,10 +13,10 @@ import (
 // maxRequest leaves room for the session, which goes with it.
 const maxRequest = relayconn.MaxRequest - 64<<10
 
-// fit makes a request small enough for a relay. The largest reports wait for a later one, and are listed as uploads meanwhile.
-func fit(req *api.SyncRequest) {
-	if proto.Size(req) <= maxRequest {
-		return
+// fit returns a request that can be sent, and is small enough for a relay. The largest reports wait for a later one, and are listed as uploads meanwhile.
+func fit(req *api.SyncRequest) *api.SyncRequest {
+	if req = api.Sendable(req); proto.Size(req) <= maxRequest {
+		return req
 	}
 	req.Lessons = nil
 	for local := req.GetLocal(); len(local.GetEntrusted()) > 1 && proto.Size(local) > maxRequest/2; {
@@ -30,4 +30,5 @@ func fit(req *api.SyncRequest) {
 		req.Reports, req.Held = req.GetReports()[:last], append(req.Held, held)
 		over -= proto.Size(report) - proto.Size(held)
 	}
+	return req
 }

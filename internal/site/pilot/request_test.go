@@ -20,3 +20,14 @@ func TestReportsThatDoNotFitWaitAsUploadsAndTheSmallestGoFirst(t *testing.T) {
 		t.Errorf("the request has %d bytes, %d reports and %d held attempts", proto.Size(req), len(req.Reports), len(req.Held))
 	}
 }
+
+func TestAStrayByteFromOneJobKeepsNoOtherJobsReportBack(t *testing.T) {
+	const latin1 = "\xe9nergie"
+	req := fit(&api.SyncRequest{
+		Machine: &api.Machine{Host: latin1}, Lessons: []*api.Lesson{{Columns: api.NewSelection("Events", []string{latin1})}},
+		Reports: []*api.Report{{Skipped: []*api.Skipped{{Reason: latin1}}}, {Reason: "sound"}},
+	})
+	if _, err := proto.Marshal(req); err != nil || len(req.GetReports()) != 2 {
+		t.Errorf("%v: %v", req, err)
+	}
+}
