@@ -5,6 +5,8 @@ import (
 	"io"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
 )
 
 // JobsPage is one call of Tasks.Jobs. next is where the next page starts, or 0.
@@ -18,13 +20,12 @@ func (c *Client) JobsPage(ctx context.Context, req *api.JobsRequest) (jobs []Job
 
 // StoredFiles lists what one of a job's attempts stored.
 func (c *Client) StoredFiles(ctx context.Context, job Job, attempt *api.Attempt) (files []Output, _ error) {
-	stores, capability, err := c.access(job, attempt)
-	if err != nil {
+	var manifest *parcel.Manifest
+	if err := c.fromStores(ctx, job, attempt, func(stores *storeclient.Client, capability string) (err error) {
+		manifest, err = stores.Manifest(ctx, capability, attempt.GetStored())
+		return err
+	}); err != nil {
 		return nil, err
-	}
-	manifest, err := stores.Manifest(ctx, capability, attempt.GetStored())
-	if err != nil {
-		return nil, storeError(err)
 	}
 	for _, f := range manifest.Shown() {
 		files = append(files, Output{Name: f.Name, Size: f.Size, BLAKE3: f.Hash.String()})

@@ -20,7 +20,6 @@ import (
 	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/results"
-	"example.org/tess/internal/syntax/glob"
 )
 
 const (
@@ -68,10 +67,8 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	dir = localpath.Clean(dir)
-	for _, pattern := range opts.Globs {
-		if err := glob.Check(pattern); err != nil {
-			return result, fmt.Errorf("%q: %w", pattern, err)
-		}
+	if err := checkPatterns(opts.Globs); err != nil {
+		return result, err
 	}
 	unmatched := slices.Clone(opts.Globs)
 	c.warmStores(ctx)
@@ -86,6 +83,10 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	if status.GetState() != Done && !opts.Partial {
 		return result, incomplete(status)
 	}
+	pick, err := c.newPicker(ctx, task, shown.GetSpec().GetProgram(), opts.Globs)
+	if err != nil {
+		return result, err
+	}
 	owner, err := claim(dir, results.Mark(task, c.ca))
 	if err != nil {
 		return result, err
@@ -99,7 +100,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	}
 	defer part.Close()
 	manifest, lost := results.NewWriter(part, task, opts.Globs), 0
-	err = c.fetchJobs(ctx, task, shown.GetLineage(), dir, opts.Globs, func(job ManifestJob) {
+	err = c.fetchJobs(ctx, task, shown.GetLineage(), dir, pick, func(job ManifestJob) {
 		manifest.Add(job)
 		if job.Files == nil {
 			result.Missing++
@@ -113,7 +114,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		result.Resumed += min(len(job.Resumed), 1)
 		for _, f := range job.Files {
 			result.Bytes += f.Size
-			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return picks(pattern, f.Name) })
+			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return pick.fits(pattern, f.Name) })
 		}
 		if opts.Progress != nil {
 			opts.Progress(job)
@@ -136,7 +137,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 }
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
-func (c *Client) fetchJobs(ctx context.Context, task uint64, lineage *api.Lineage, dir string, globs []string, done func(ManifestJob)) error {
+func (c *Client) fetchJobs(ctx context.Context, task uint64, lineage *api.Lineage, dir string, pick picker, done func(ManifestJob)) error {
 	record, err := openFetchRecord(dir)
 	if err != nil {
 		return err
@@ -146,21 +147,21 @@ func (c *Client) fetchJobs(ctx context.Context, task uint64, lineage *api.Lineag
 		if job.GetIntermediate() {
 			return nil, nil
 		}
-		entry, err := c.fetchJob(ctx, job, lineage, dir, globs, record)
+		entry, err := c.fetchJob(ctx, job, lineage, dir, pick, record)
 		return func() error { done(entry); return nil }, err
 	})
 }
 
-func (c *Client) fetchJob(ctx context.Context, job Job, lineage *api.Lineage, dir string, globs []string, record *fetchRecord) (entry ManifestJob, err error) {
+func (c *Client) fetchJob(ctx context.Context, job Job, lineage *api.Lineage, dir string, pick picker, record *fetchRecord) (entry ManifestJob, err error) {
 	var files []Output
 	var cut []string
 	if job.GetState() == Committed && !job.GetRemoved() {
 		into := filepath.Join(dir, results.JobFolder(job.GetJob()))
 		err = record.begin(job.GetJob(), job.Result().GetStored().GetObject(), into, func() ([]string, error) {
-			return c.pickedNames(ctx, job, job.Result(), globs)
+			return c.pickedNames(ctx, job, job.Result(), pick)
 		})
 		if err == nil {
-			files, err = c.Extract(ctx, job, job.Result(), into, globs...)
+			files, err = c.extract(ctx, job, job.Result(), into, pick)
 		}
 		if err == nil {
 			cut, err = cutLogs(into, files)

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
 )
 
 // Logs is what an attempt's program printed. The grid bounds the size of each stream.
@@ -66,12 +67,12 @@ func (c *Client) LogEnds(ctx context.Context, job Job, attempt *api.Attempt, las
 	if OutcomeWord(attempt) == Running {
 		return c.liveLogs(ctx, job, attempt, last)
 	}
-	stores, capability, err := c.access(job, attempt)
-	if err != nil {
-		return Logs{}, err
-	}
-	files, err := stores.Contents(ctx, capability, attempt.GetStored(), "stdout", "stderr")
-	return Logs{files["stdout"], files["stderr"]}, storeError(err)
+	var files map[string][]byte
+	err := c.fromStores(ctx, job, attempt, func(stores *storeclient.Client, capability string) (err error) {
+		files, err = stores.Contents(ctx, capability, attempt.GetStored(), "stdout", "stderr")
+		return err
+	})
+	return Logs{files["stdout"], files["stderr"]}, err
 }
 
 func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, last int64) (Logs, error) {

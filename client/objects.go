@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
+	"net/http"
 	"time"
 
 	"connectrpc.com/connect"
@@ -14,7 +14,6 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/results"
-	"example.org/tess/internal/syntax/glob"
 )
 
 // storesAt returns the client of the stores, having told it where the grid says they are.
@@ -75,14 +74,31 @@ func (c *Client) access(job Job, attempt *api.Attempt) (stores *storeclient.Clie
 	return c.storesAt(job.page.GetStores()), job.page.GetCapabilities()[attempt.GetId().GetTask()], nil
 }
 
-// ReadFile verifies one file that an attempt stored, such as "stdout" or an output, and writes it to w.
-// The attempt is job.Result() or another of job.Attempts. A name that it lacks is fs.ErrNotExist.
-func (c *Client) ReadFile(ctx context.Context, job Job, attempt *api.Attempt, name string, w io.Writer) error {
+// fromStores calls read for the object of one of a job's attempts. Copies move to stores that were added after the job was listed,
+// so an object is gone only if those that the grid names now lack it too.
+func (c *Client) fromStores(ctx context.Context, job Job, attempt *api.Attempt, read func(stores *storeclient.Client, capability string) error) error {
 	stores, capability, err := c.access(job, attempt)
 	if err != nil {
 		return err
 	}
-	return storeError(stores.Read(ctx, capability, attempt.GetStored(), name, w))
+	if err = read(stores, capability); !errors.Is(err, storeclient.ErrGone) {
+		return storeError(err)
+	}
+	if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
+		return err
+	}
+	now := &api.Directory{Nodes: job.page.GetStores()} // which other reads, with the old list, must not replace
+	stores = storeclient.New(&http.Client{Transport: c.bulk}, func() *api.Directory { return now })
+	stores.GiveUpAfter = c.stores.GiveUpAfter
+	return storeError(read(stores, capability))
+}
+
+// ReadFile verifies one file that an attempt stored, such as "stdout" or an output, and writes it to w.
+// The attempt is job.Result() or another of job.Attempts. A name that it lacks is fs.ErrNotExist.
+func (c *Client) ReadFile(ctx context.Context, job Job, attempt *api.Attempt, name string, w io.Writer) error {
+	return c.fromStores(ctx, job, attempt, func(stores *storeclient.Client, capability string) error {
+		return stores.Read(ctx, capability, attempt.GetStored(), name, w)
+	})
 }
 
 // Output describes a file that was fetched.
@@ -91,49 +107,42 @@ type Output = results.File
 // Extract fetches and verifies into dir all that an attempt stored, or the files that fit some patterns.
 // A file gets its name only when it is whole and on the disk, and a second call fetches only what is missing or has changed.
 func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir string, patterns ...string) ([]Output, error) {
-	stores, capability, err := c.access(job, attempt)
-	if err != nil {
-		return nil, err
-	}
+	return c.extract(ctx, job, attempt, dir, picker{patterns: patterns})
+}
+
+func (c *Client) extract(ctx context.Context, job Job, attempt *api.Attempt, dir string, pick picker) (_ []Output, err error) {
 	outputs := []Output{}
 	var names []string
-	if len(patterns) > 0 || attempt.GetUsage().GetKeptSteps() {
-		if names, err = c.pickedNames(ctx, job, attempt, patterns); err != nil {
+	if len(pick.patterns) > 0 || attempt.GetUsage().GetKeptSteps() {
+		if names, err = c.pickedNames(ctx, job, attempt, pick); err != nil {
 			return nil, err
 		}
 		if len(names) == 0 {
 			return outputs, nil
 		}
 	}
-	manifest, err := stores.ExtractDurably(ctx, capability, attempt.GetStored(), dir, names...)
-	if err != nil {
-		return nil, storeError(err)
+	var manifest *parcel.Manifest
+	if err := c.fromStores(ctx, job, attempt, func(stores *storeclient.Client, capability string) (err error) {
+		manifest, err = stores.ExtractDurably(ctx, capability, attempt.GetStored(), dir, names...)
+		return err
+	}); err != nil {
+		return nil, err
 	}
 	for _, f := range manifest.Shown() {
-		if picked(patterns, f.Name) {
+		if pick.takes(f.Name) {
 			outputs = append(outputs, Output{Name: f.Name, Size: f.Size, BLAKE3: f.Hash.String()})
 		}
 	}
 	return outputs, nil
 }
 
-// pickedNames lists the files that Extract would fetch.
-func (c *Client) pickedNames(ctx context.Context, job Job, attempt *api.Attempt, patterns []string) (names []string, _ error) {
+// pickedNames lists the files that extract would fetch.
+func (c *Client) pickedNames(ctx context.Context, job Job, attempt *api.Attempt, pick picker) (names []string, _ error) {
 	files, err := c.StoredFiles(ctx, job, attempt)
 	for _, f := range files {
-		if picked(patterns, f.Name) {
+		if pick.takes(f.Name) {
 			names = append(names, f.Name)
 		}
 	}
 	return names, err
-}
-
-func picked(patterns []string, name string) bool {
-	return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return picks(pattern, name) })
-}
-
-// picks reports whether a pattern fits an output's name, with or without the folder of its step.
-func picks(pattern, name string) bool {
-	_, inStep, _ := api.CutStep(name)
-	return glob.Picks(pattern, name) || glob.Picks(pattern, inStep)
 }

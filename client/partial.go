@@ -27,15 +27,15 @@ import (
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/results"
-	"example.org/tess/internal/syntax/glob"
 )
 
 const (
 	// PartialName is the file in which Partial lists what it fetched.
 	PartialName = "partial.json"
 
-	stepsFolder  = "steps" // in a partial folder, as in a save
-	keptFolder   = ".kept" // holds the bytes, to which steps/ has links
+	stepsFolder  = "steps"        // in a partial folder, as in a save
+	keptFolder   = ".kept"        // holds the bytes, to which steps/ has links
+	gleanedName  = "gleaned.json" // in keptFolder: the listing, with each committed job as one run
 	piecesAtOnce = 32
 )
 
@@ -69,7 +69,8 @@ type PartialJob struct {
 	Inputs string `json:"inputs"`
 }
 
-// PartialRun is one run of the program, or a whole committed job.
+// PartialRun is one run of the program, or a whole committed job that merged its steps.
+// Of a committed job that kept them, First is the K of step-K, and the first run has the logs and the count of entries.
 type PartialRun struct {
 	First   int      `json:"first_step"`
 	End     int      `json:"end_step"`
@@ -78,6 +79,8 @@ type PartialRun struct {
 	Folder  string   `json:"folder"`       // has its files
 	Files   []Output `json:"files"`
 	Object  string   `json:"object,omitempty"` // of a committed job
+
+	stored map[string]string // the files' names in Object, if those differ
 }
 
 // PartialOptions adjusts Partial.
@@ -93,14 +96,16 @@ func (c *Client) Partial(ctx context.Context, task uint64, dir string, opts Part
 	if err := localpath.Check(dir); err != nil {
 		return nil, err
 	}
-	g := &gleaner{Client: c, dir: localpath.Clean(dir), globs: opts.Globs, turns: semaphore.NewWeighted(piecesAtOnce)}
-	for _, pattern := range opts.Globs {
-		if err := glob.Check(pattern); err != nil {
-			return nil, fmt.Errorf("%q: %w", pattern, err)
-		}
+	g := &gleaner{Client: c, dir: localpath.Clean(dir), turns: semaphore.NewWeighted(piecesAtOnce)}
+	if err := checkPatterns(opts.Globs); err != nil {
+		return nil, err
 	}
 	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
 	if err != nil {
+		return nil, err
+	}
+	g.program = shown.GetSpec().GetProgram()
+	if g.pick, err = c.newPicker(ctx, task, g.program, opts.Globs); err != nil {
 		return nil, err
 	}
 	if names, _ := os.ReadDir(g.dir); len(names) > 0 && !slices.ContainsFunc(names, func(e fs.DirEntry) bool { return e.Name() == ownerName }) {
@@ -116,7 +121,7 @@ func (c *Client) Partial(ctx context.Context, task uint64, dir string, opts Part
 	g.caches = liveness.NewClient(&http.Client{Transport: toCaches})
 
 	p := &Partial{Task: task, State: shown.GetStatus().GetState(), Globs: opts.Globs, Merge: shown.GetSpec().GetProgram().GetMerge(), Jobs: []PartialJob{}}
-	earlier, shares := g.earlier(), newShares(shown.GetSpec().GetProgram())
+	earlier, shares := g.earlier(), newShares(g.program)
 	err = inOrder(ctx, c.listJobs(ctx, &api.JobsRequest{Task: task, WithPieces: true, WithoutInputs: true}), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetCountsIn() == 0 {
 			return nil, errors.New("partial results need a grid of release 0.7")
@@ -151,17 +156,18 @@ func (c *Client) Partial(ctx context.Context, task uint64, dir string, opts Part
 // A gleaner is one call of Partial.
 type gleaner struct {
 	*Client
-	dir    string
-	globs  []string
-	caches *liveness.Client
-	turns  *semaphore.Weighted
+	dir     string
+	program *api.Program
+	pick    picker
+	caches  *liveness.Client
+	turns   *semaphore.Weighted
 }
 
 // earlier returns what the last call left, by job.
 func (g *gleaner) earlier() map[uint32]PartialJob {
 	var last Partial
 	jobs := map[uint32]PartialJob{}
-	if text, err := os.ReadFile(filepath.Join(g.dir, keptFolder, PartialName)); err == nil && json.Unmarshal(text, &last) == nil && slices.Equal(last.Globs, g.globs) {
+	if text, err := os.ReadFile(filepath.Join(g.dir, keptFolder, gleanedName)); err == nil && json.Unmarshal(text, &last) == nil && slices.Equal(last.Globs, g.pick.patterns) {
 		for _, job := range last.Jobs {
 			jobs[job.Job] = job
 		}
@@ -182,18 +188,12 @@ func (g *gleaner) glean(ctx context.Context, job Job, steps int, known PartialJo
 			return found, nil
 		}
 		var err error
-		if whole.Files, err = g.Extract(ctx, job, result, filepath.Join(g.dir, keptFolder, whole.Object), g.globs...); err == nil {
+		if whole.Files, err = g.extract(ctx, job, result, filepath.Join(g.dir, keptFolder, whole.Object), g.pick); err == nil {
 			found.Runs = []PartialRun{whole}
 		}
 		return found, err
 	}
-	wanted := checkpoint.Wanted{}
-	for _, pattern := range g.globs {
-		wanted.Patterns = append(wanted.Patterns, pattern, stepsFolder+"/*/"+pattern)
-	}
-	if len(g.globs) == 0 {
-		wanted.Patterns = []string{stepsFolder}
-	}
+	wanted := checkpoint.Wanted{Patterns: g.pick.inSaves()}
 	for _, run := range found.Runs {
 		for _, f := range run.Files {
 			var hash parcel.Hash
@@ -257,7 +257,7 @@ func (g *gleaner) readPiece(ctx context.Context, job Job, piece *api.BegunPiece,
 	} else if err != nil {
 		return nil, err
 	}
-	return savedRuns(m, wanted)
+	return g.savedRuns(m, wanted)
 }
 
 func (g *gleaner) readStored(ctx context.Context, stores *storeclient.Client, capability string, part *api.Stored, wanted checkpoint.Wanted) (*parcel.Manifest, error) {
@@ -291,7 +291,7 @@ func (g *gleaner) keep(f parcel.File, fetch func(io.Writer) error) error {
 }
 
 // savedRuns reads the note of a save or a part, as package saves writes it. Runs that failed and were left out are not returned.
-func savedRuns(m *parcel.Manifest, wanted checkpoint.Wanted) (runs []PartialRun, _ error) {
+func (g *gleaner) savedRuns(m *parcel.Manifest, wanted checkpoint.Wanted) (runs []PartialRun, _ error) {
 	var note struct {
 		First int `json:"first"`
 		Runs  []struct {
@@ -313,11 +313,42 @@ func savedRuns(m *parcel.Manifest, wanted checkpoint.Wanted) (runs []PartialRun,
 	}
 	for i, run := range note.Runs {
 		if run.Skipped == nil {
-			runs = append(runs, PartialRun{First: note.First, End: run.End, Entries: run.Entries, Of: run.Of, Files: append([]Output{}, files[strconv.Itoa(i)]...)})
+			picked := slices.DeleteFunc(append([]Output{}, files[strconv.Itoa(i)]...), func(f Output) bool {
+				if g.pick.inSteps {
+					f.Name = fmt.Sprintf("step-%d/%s", note.First, f.Name)
+				}
+				return !g.pick.takes(f.Name)
+			})
+			runs = append(runs, PartialRun{First: note.First, End: run.End, Entries: run.Entries, Of: run.Of, Files: picked})
 		}
 		note.First = run.End
 	}
 	return runs, nil
+}
+
+// bySteps divides a committed job into a run for each folder step-K, so that its files lie as they did while it ran.
+func (whole PartialRun) bySteps() []PartialRun {
+	var runs []PartialRun
+	var logs []Output
+	for _, f := range slices.SortedFunc(slices.Values(whole.Files), func(a, b Output) int { return api.CompareOutputs(a.Name, b.Name) }) {
+		step, name, inStep := api.CutStep(f.Name)
+		if !inStep {
+			logs = append(logs, f)
+			continue
+		}
+		if len(runs) == 0 || runs[len(runs)-1].First != int(step) {
+			runs = append(runs, PartialRun{First: int(step), End: int(step) + 1, Object: whole.Object, stored: map[string]string{}})
+		}
+		run := &runs[len(runs)-1]
+		run.stored[name], f.Name = f.Name, name
+		run.Files = append(run.Files, f)
+	}
+	if runs == nil {
+		return []PartialRun{whole}
+	}
+	logs = slices.DeleteFunc(logs, func(f Output) bool { return runs[0].stored[f.Name] != "" })
+	runs[0].Entries, runs[0].Files = whole.Entries, append(runs[0].Files, logs...)
+	return runs
 }
 
 // layOut makes steps/ anew and gives it its name when it is whole, so that it never has a step twice.
@@ -326,14 +357,22 @@ func (g *gleaner) layOut(p *Partial) error {
 	if err := errors.Join(os.RemoveAll(next), os.Mkdir(next, 0o777), os.MkdirAll(filepath.Join(g.dir, keptFolder), 0o777)); err != nil {
 		return err
 	}
-	for _, job := range p.Jobs {
+	gleaned, err := json.Marshal(p)
+	if err != nil {
+		return err
+	}
+	for j := range p.Jobs {
+		job := &p.Jobs[j]
+		if job.committed() && api.KeepsSteps(g.program, job.Runs[0].End) {
+			job.Runs = job.Runs[0].bySteps()
+		}
 		for i, run := range job.Runs {
 			name := fmt.Sprintf("%d.%d-%d", job.Job, run.First, run.End)
 			job.Runs[i].Folder = stepsFolder + "/" + name
 			for _, f := range run.Files {
 				link, kept := filepath.Join(next, name, f.Name), f.BLAKE3
 				if run.Object != "" {
-					kept = filepath.Join(run.Object, f.Name)
+					kept = filepath.Join(run.Object, cmp.Or(run.stored[f.Name], f.Name))
 				}
 				up := strings.Repeat("../", 2+strings.Count(f.Name, "/"))
 				if err := errors.Join(os.MkdirAll(filepath.Dir(link), 0o777), os.Symlink(filepath.Join(up, keptFolder, kept), link)); err != nil {
@@ -346,5 +385,6 @@ func (g *gleaner) layOut(p *Partial) error {
 	if err = errors.Join(err, os.RemoveAll(listing), os.RemoveAll(steps), os.Rename(next, steps)); err != nil {
 		return err
 	}
-	return errors.Join(durable.WriteFile(filepath.Join(g.dir, keptFolder, PartialName), text, 0o666), os.Symlink(filepath.Join(keptFolder, PartialName), listing))
+	return errors.Join(durable.WriteFile(filepath.Join(g.dir, keptFolder, gleanedName), gleaned, 0o666),
+		durable.WriteFile(filepath.Join(g.dir, keptFolder, PartialName), text, 0o666), os.Symlink(filepath.Join(keptFolder, PartialName), listing))
 }
