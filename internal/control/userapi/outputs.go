@@ -146,14 +146,7 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 		if name == "stdout" || name == "stderr" { // a log is data only for who spells it out
 			return pattern != "" && (all.wildcardsPickLogs || !strings.ContainsAny(pattern, "*?[")) && glob.Picks(pattern, name)
 		}
-		// A job that had one step has no folder for it, so a pattern must fit whichever way the task's jobs were cut.
-		other := name
-		if o.inSteps {
-			_, other, _ = api.CutStep(name)
-		} else if someInSteps {
-			other = "step-0/" + name
-		}
-		return pattern == "" || glob.Picks(pattern, name) || glob.Picks(pattern, other)
+		return pattern == "" || glob.Steps{InJob: o.inSteps, InTask: someInSteps}.Picks(pattern, name)
 	})
 	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {
 		return invalid("no output of task %d matches %q", all.task, cmp.Or(pattern, "*"))

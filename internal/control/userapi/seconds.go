@@ -14,7 +14,6 @@ import (
 	"example.org/tess/internal/control/friends"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/split"
-	"example.org/tess/internal/syntax/glob"
 )
 
 // A task's second inputs are found when it is submitted, to refuse then what can be. If any is a task's outputs,
@@ -116,9 +115,13 @@ func (svc *Service) secondFiles(ctx context.Context, t *draft, in *api.SecondInp
 	if err != nil {
 		return nil, err
 	}
+	picks, err := memberPicker(ctx, t.r, sets.Sets[0].Members, in.GetGlob())
+	if err != nil {
+		return nil, err
+	}
 	err = sets.Sets[0].Members(func(m catalog.Member) (bool, error) {
 		f, err := catalog.File(t.r, m.File)
-		if err != nil || in.GetGlob() != "" && !glob.Picks(in.GetGlob(), cmp.Or(m.Name, f.GetPath())) {
+		if err != nil || !picks(m, f) {
 			return true, cmp.Or(err, ctx.Err())
 		}
 		files = append(files, f)
