@@ -23,7 +23,7 @@ type backlog struct {
 type lack int
 
 const (
-	nothingYet  lack = iota // it is being uploaded
+	nothingYet  lack = iota // it has two copies or is new, and is to be counted again
 	unknown                 // its copies have yet to be counted
 	furtherCopy             // beyond the second, where the grid keeps more
 	secondSite

@@ -146,7 +146,8 @@ func newCopies() *errgroup.Group {
 type holding struct {
 	staying    []*api.Node // the stores that have it and stay, this one included
 	onDraining bool        // another that is draining has it
-	uploading  bool
+	uploading  bool        // a client is storing it through some store
+	passing    bool        // and that one has it, so it is being sent on
 }
 
 // countNearby is count, but asks other regions' stores only about the objects whose copies it has not found without them.
@@ -186,16 +187,20 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 			s.greetings.heard(peer.GetName(), answers[peer.GetName()].Generation)
 			return nil, errPeerChanged
 		}
-		uploading = append(uploading, answers[peer.GetName()].Uploading...)
 	}
 	found, self := make([]holding, len(ids)), &api.Node{Name: s.Name, Region: s.Region, Site: s.Site}
 	for i := range found {
 		h := &found[i]
-		if h.uploading = slices.Contains(uploading, i); !v.draining {
+		h.uploading = slices.Contains(uploading, i)
+		if h.passing = h.uploading; !v.draining {
 			h.staying = []*api.Node{self}
 		}
 		for _, peer := range peers {
-			if has := answers[peer.GetName()].Has[i]; has && peer.GetDraining() {
+			has := answers[peer.GetName()].Has[i]
+			if slices.Contains(answers[peer.GetName()].Uploading, i) {
+				h.uploading, h.passing = true, h.passing || has
+			}
+			if has && peer.GetDraining() {
 				h.onDraining = true
 			} else if has {
 				h.staying = append(h.staying, peer)
@@ -220,8 +225,12 @@ func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left
 	}
 	for i, h := range found {
 		switch id := ids[i]; {
-		case h.uploading:
-			done(i, &entry{id: id, due: time.Now().Add(retryAfter)})
+		case h.passing, h.uploading && r.backlog.entry(id).tries < nearTries: // that upload may be stuck, and another have committed
+			e := &entry{id: id, due: time.Now().Add(retryAfter)}
+			if len(h.staying) < placement.Least {
+				e.lack = secondCopy
+			}
+			done(i, e)
 		case r.wants(h.staying, r.view.up):
 			r.copies.Go(func() error {
 				done(i, r.mend(ctx, id, h.staying))

@@ -3,16 +3,22 @@ package store
 import (
 	"errors"
 	"fmt"
+	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/placement"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -62,4 +68,35 @@ func TestNoRepairRunsOnAViewThatLacksAStore(t *testing.T) {
 	}
 	v.peers[g.stores[2].Name] = peerView{}
 	check(t, repair{server: s, view: v}.batch(t.Context(), nil, nil))
+}
+
+// An upload stalls on one store, and its repeat commits on the two others. One of those then loses its disk.
+func TestAnUploadThatIsStuckHoldsUpNoRepair(t *testing.T) {
+	t.Parallel()
+	var stuck atomic.Pointer[string]
+	var stalled atomic.Bool
+	g := newGrid(t, Config{Sync: func(f *os.File) error {
+		if dir := stuck.Load(); dir != nil && strings.HasPrefix(f.Name(), *dir) && strings.Contains(f.Name(), "incoming") && !stalled.Swap(true) {
+			<-t.Context().Done()
+		}
+		return f.Sync()
+	}, LeastPatience: time.Hour}, "s0", "s1", "s2")
+	const object = "task/1/0/1/"
+	p := parceltest.Files{"result": parceltest.Noise(object, 600_000)}.Parcel(t)
+	send := func(to *testStore) error {
+		_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPut, Address: to.Address, Token: g.capability(&api.Claims{WriteObject: object}),
+			Path: storeclient.ObjectPath + storeclient.Query(object, p.Hash), Body: p.Open(), Size: p.Size}, time.Hour)
+		return err
+	}
+	last := placement.Order(g.Directory(), placement.Centre, object)[2].GetName()
+	first := g.stores[slices.IndexFunc(g.stores, func(s *testStore) bool { return s.Name == last })]
+	stuck.Store(new(first.Dir))
+	go func() { _ = send(first) }()
+	waittest.Until(t, "it stalls", stalled.Load)
+	stored, err := g.put(object, p)
+	check(t, err)
+	lost := g.holders(stored)[0]
+	g.wipe(lost)
+	g.start(lost)
+	g.awaitSites(2, []*api.Stored{stored})
 }

@@ -234,6 +234,34 @@ func call[T any](d *disk, ask func(*Store) (T, error)) (none T, _ error) {
 	}
 }
 
+// feed is call for a write. Once it has returned, a disk that hung reads no more of r.
+func (d *disk) feed(r io.Reader, write func(*Store, io.Reader) error) error {
+	lent := &loan{r: r}
+	defer lent.end()
+	_, err := call(d, func(s *Store) (struct{}, error) { return struct{}{}, write(s, lent) })
+	return err
+}
+
+type loan struct {
+	mu sync.Mutex
+	r  io.Reader // nil once it has ended
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.r == nil {
+		return 0, errHung
+	}
+	return l.r.Read(p)
+}
+
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.r = nil
+}
+
 // review reports whether the disk is well.
 func (d *disk) review(limit time.Duration) bool {
 	d.mu.Lock()

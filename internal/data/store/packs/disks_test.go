@@ -1,11 +1,14 @@
 package packs
 
 import (
+	"io"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/outlier"
 	"example.org/tess/internal/platform/waittest"
@@ -28,4 +31,25 @@ func TestAQuickProbeEndsADisksRestOnlyOnce(t *testing.T) {
 	if stall(); back() {
 		t.Error("it was taken back again at once")
 	}
+}
+
+func TestAWriteEndsWhenItsDiskIsFoundToHang(t *testing.T) {
+	var hangs atomic.Bool
+	cfg := Config{Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler), Sync: func(*os.File) error {
+		if hangs.Load() {
+			<-t.Context().Done()
+		}
+		return nil
+	}}
+	set, err := OpenSet(open(t, Config{Dir: t.TempDir()}), []Config{cfg}, func(string) (io.Closer, error) { return io.NopCloser(nil), nil }, time.Hour)
+	check(t, err)
+	t.Cleanup(func() { _ = set.disks[1].store.Load().Close() })
+	p := object(t, "x", 1000)
+	r := p.Open()
+	m, err := parcel.ReadManifest(r, p.Hash)
+	check(t, err)
+	hangs.Store(true)
+	var failed atomic.Bool
+	go func() { failed.Store(set.Put("task/1/", m, r, Once) != nil) }()
+	waittest.Until(t, "the write fails", func() bool { return set.Sick(0) != nil && failed.Load() })
 }

@@ -67,7 +67,7 @@ func (s *Set) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) error 
 	}
 	defer s.arriving.Add(-m.Size)
 	s.arriving.Add(m.Size)
-	err := d.store.Load().Put(key, m, r, mode)
+	err := d.feed(r, func(disk *Store, r io.Reader) error { return disk.Put(key, m, r, mode) })
 	if !slices.Contains(s.serving(), d) {
 		return fmt.Errorf("the disk %s failed meanwhile", d.Dir)
 	}
@@ -128,7 +128,7 @@ func (s *Set) Sample(r io.Reader) error {
 	if d == nil {
 		return ErrFull
 	}
-	return d.store.Load().Sample(r)
+	return d.feed(r, (*Store).Sample)
 }
 
 // Open also tries the disks that fail and do not hang: what can still be read may be the last copy.
