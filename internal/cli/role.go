@@ -28,8 +28,9 @@ func newRoleCommand(role api.Role, short string, o *node.Options, run func(conte
 				defer n.Close()
 				err = run(cmd.Context(), n)
 			}
-			if errors.Is(err, node.ErrSupplanted) {
-				return node.Restart(cmd.Context(), slog.Default(), err)
+			if errors.Is(err, node.ErrChanged) {
+				slog.Warn("starting again", "because", err)
+				return errors.Join(err, node.StartAgain())
 			}
 			return err
 		},

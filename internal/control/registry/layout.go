@@ -102,6 +102,9 @@ func (s *State) setLayout(given *api.Layout) error {
 		if n.Region != "" && d.Region(n.Region) == nil {
 			return fmt.Errorf("region %s still has the %s %s; remove that first", n.Region, n.Role.Word(), n.Name)
 		}
+		if site := d.Site(n.Site); site != nil && n.Role == api.Role_ROLE_SITE_CACHE {
+			n.Region = site.Region
+		}
 	}
 	return errors.Join(checkBudgets(d), checkProvider(layout.Login))
 }

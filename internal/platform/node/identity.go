@@ -138,7 +138,7 @@ func (n *Node) joinFirst(ctx context.Context, listen string) error {
 	}
 	for failures := 1; ; failures++ {
 		if n.Supplanted() {
-			return ErrSupplanted
+			return errSupplanted
 		}
 		if err := n.join(ctx); err == nil || dial.Final(err) {
 			return err

@@ -19,18 +19,18 @@ const restartPause = time.Second
 // It is for a database that has failed and cannot be closed. To the disk and the grid it is a crash.
 // It returns only if ctx ends first, or if the program cannot be run.
 func (n *Node) Restart(ctx context.Context, why error) error {
+	n.Log.Error("starting again, because it cannot go on", "error", why)
 	n.Listener.Close() // callers turn to another server at once
-	return Restart(ctx, n.Log, why)
-}
-
-// Restart is Node.Restart for a process that has no node, or has closed it.
-func Restart(ctx context.Context, log *slog.Logger, why error) error {
-	log.Error("starting again, because it cannot go on", "error", why)
 	select {
 	case <-ctx.Done():
 		return why
 	case <-time.After(restartPause):
 	}
+	return fmt.Errorf("%w; repair the disk and start it again, which it could not do itself: %w", why, StartAgain())
+}
+
+// StartAgain is the last step of Restart. It returns only if the program cannot be run.
+func StartAgain() error {
 	program, err := os.Executable()
 	if err == nil {
 		runtime.LockOSThread()
@@ -38,7 +38,7 @@ func Restart(ctx context.Context, log *slog.Logger, why error) error {
 		keepDeathSignal()
 		err = syscall.Exec(program, os.Args, os.Environ())
 	}
-	return fmt.Errorf("%w; repair the disk and start it again, which it could not do itself: %w", why, err)
+	return err
 }
 
 // awaitRoom returns when dir's disk is not full. Other failures are left to those who can say more of them.

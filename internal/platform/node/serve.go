@@ -104,7 +104,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		defer requests.drain()
 		return server.Close()
 	})
-	for _, loop := range append(loops, n.watch, n.keepHistory, n.watchFolder) {
+	for _, loop := range append(loops, n.watch, n.keepHistory, n.awaitChange) {
 		g.Go(func() error { return loop(running) })
 	}
 	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)

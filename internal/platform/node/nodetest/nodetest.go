@@ -4,6 +4,7 @@ package nodetest
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -111,7 +112,7 @@ func (g *Grid) Run(n *node.Node, run func(context.Context) error) (stop func()) 
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := run(ctx); err != nil && ctx.Err() == nil {
+		if err := run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, node.ErrChanged) {
 			g.t.Errorf("%s stopped: %v", n.Name, err)
 		}
 	}()
