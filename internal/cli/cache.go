@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -11,8 +10,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
-	"example.org/tess/internal/data/checkpoint"
-	"example.org/tess/internal/data/disks"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -25,8 +22,7 @@ func newCacheCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			saves, room := c.Blocks.Saves()
-			checkpoints, err := checkpoint.NewServer(n, filepath.Join(saves.Dir, disks.SavesFolder), cache.CheckpointLimit(saves.Size), room)
+			checkpoints, err := c.KeepSaves()
 			if err != nil {
 				return err
 			}

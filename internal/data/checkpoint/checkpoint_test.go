@@ -28,6 +28,8 @@ type testCache struct {
 	reserved atomic.Int64
 	full     atomic.Bool
 	stop     func()
+	others   []Disk
+	server   *Server
 }
 
 func (c *testCache) Reserve(bytes int64) error {
@@ -41,7 +43,7 @@ func (c *testCache) Reserve(bytes int64) error {
 func (c *testCache) Release(bytes int64) { c.reserved.Add(-bytes) }
 
 func (c *testCache) path(id *api.AttemptID, serial uint64, p *parcel.Parcel) string {
-	return (&saveDir{dir: c.Dir + "/checkpoints"}).path(jobOf(id), Version{id.Attempt, serial, p.Hash})
+	return (folder{dir: c.Dir + "/checkpoints"}).path(jobOf(id), Version{id.Attempt, serial, p.Hash})
 }
 
 func (c *testCache) has(id *api.AttemptID, serial uint64, p *parcel.Parcel) bool {
@@ -76,8 +78,9 @@ func (r *region) newClient(toCaches http.RoundTripper) *Client {
 func (r *region) start(c *testCache) {
 	n := r.Join(&api.Node{Name: c.Name, Role: api.Role_ROLE_CACHE, Region: "r0", Address: c.Address, CapacityBytes: 4 * limit}, c.Dir)
 	c.reserved.Store(0)
-	s, err := NewServer(n, n.Dir+"/checkpoints", limit, c)
+	s, err := NewServer(n, n.Dir+"/checkpoints", limit, c, c.others...)
 	r.check(err)
+	c.server = s
 	c.Node, c.stop, r.caches[n.Name] = n, r.Run(n, func(ctx context.Context) error { return n.Serve(ctx, s.Run) }), c
 }
 

@@ -1,8 +1,8 @@
 // Package checkpoint keeps running jobs' progress on the caches of their region.
 //
 // A checkpoint is a parcel, filed by task, job, piece, attempt and serial on the two
-// caches that the piece hashes to. It never touches the log and is not synced to
-// disk: losing one only costs work. What no cache takes or can go on keeping goes to the stores. As far as a small share of the link allows, caches
+// caches that the piece hashes to. It never touches the log:
+// losing one only costs work. What no cache takes or can go on keeping goes to the stores. As far as a small share of the link allows, caches
 // send copies to the stores, for the day when a whole region loses its disks. Whoever loads one verifies all of it.
 //
 // The caches also keep parts: what the finished pieces of a job leave for its merge.

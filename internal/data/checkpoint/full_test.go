@@ -24,7 +24,7 @@ func TestAStartDropsNoSaveForWantOfRoom(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		v := newSaveDir(before.dir, now.limit, now.room)
+		v := newSaveDir(before.home.dir, now.limit, now.room)
 		if err := v.scan(time.Now()); err != nil {
 			t.Fatal(err)
 		}

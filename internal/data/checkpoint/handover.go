@@ -48,7 +48,7 @@ func (sh shelf) handedPath(v saved) string {
 
 // report lets the leader hold up the retirement or replacement of a server while progress could be lost with it.
 func (s *service) report(status *api.NodeStatus) {
-	status.SavesIncarnation = s.incarnation
+	status.SavesIncarnation, status.Problems = *s.incarnation.Load(), append(status.Problems, s.diskProblems()...)
 	select {
 	case <-s.opened:
 		status.UnhandedSaves = uint64(s.saveDir.unhanded() + s.parts.unhanded())
@@ -246,7 +246,7 @@ func (s *service) takeHandover(w http.ResponseWriter, r *http.Request, sh shelf)
 	if r.Method != http.MethodPut {
 		heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
 		has := slices.ContainsFunc(sh.versions(j), func(o Version) bool {
-			return (o == v || o.Attempt == v.Attempt && o.Serial > v.Serial) && sh.prove(j, o, heart.Watch) == nil
+			return (o == v || o.Attempt == v.Attempt && o.Serial > v.Serial) && sh.vouchesFor(j, o, heart.Watch)
 		})
 		heart.Stop()
 		if !has {

@@ -24,7 +24,7 @@ func (v *saveDir) prove(j job, version Version, watch func(io.Reader) io.Reader)
 		err = parcel.Verify(watch(f), version.Hash)
 	}
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	defer v.unlock()
 	switch {
 	case v.unproved(j, version) != s && slices.Contains(v.jobs[j], s): // it has been proved or sent again meanwhile
 		return nil
@@ -40,6 +40,20 @@ func (v *saveDir) prove(j job, version Version, watch func(io.Reader) io.Reader)
 		return fmt.Errorf("%w whole: %w", fs.ErrNotExist, err)
 	}
 	return err
+}
+
+// vouchesFor reports whether a peer may count on this copy. Its file is looked at, whatever the index says.
+func (v *saveDir) vouchesFor(j job, version Version, watch func(io.Reader) io.Reader) bool {
+	s, ok := v.find(j, version)
+	if !ok || !s.on.well() || v.prove(j, version, watch) != nil {
+		return false
+	}
+	f, err := v.open(j, version)
+	if err == nil {
+		defer f.Close()
+		_, err = f.ReadAt([]byte{0}, s.size-1)
+	}
+	return err == nil
 }
 
 // unproved needs v.mu.

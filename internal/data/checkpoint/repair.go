@@ -26,7 +26,7 @@ const (
 	goneLeases = 2
 )
 
-// incarnation is one start of a server.
+// incarnation is one start of a server. It takes another when a disk of its saves fails.
 type incarnation struct {
 	ID string        `json:"id"`
 	Up time.Duration `json:"up_ns"`
@@ -34,7 +34,7 @@ type incarnation struct {
 
 func (s *service) serveIncarnation() {
 	s.node.Handle("GET "+incarnationPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(incarnation{s.incarnation, time.Since(s.began)}) // fails only if the caller has gone
+		_ = json.NewEncoder(w).Encode(incarnation{*s.incarnation.Load(), time.Since(s.began)}) // fails only if the caller has gone
 	}), auth.Data, s.role)
 }
 

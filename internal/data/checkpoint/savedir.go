@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/durable"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -30,6 +31,7 @@ const (
 
 var (
 	errPastLimit = errors.New("past this server's limit")
+	errNoDisk    = errors.New("this server's disk for checkpoints has failed or hangs")
 	errFull      = errors.New("this server's room for checkpoints, which grows with its --size, is full of other jobs' last saves")
 )
 
@@ -49,6 +51,7 @@ type job struct {
 type saved struct {
 	job
 	Version
+	on       folder
 	size     int64
 	reserved int64 // from the room: its size, unless it was found on disk with no room for it
 	at       time.Time
@@ -58,46 +61,56 @@ type saved struct {
 }
 
 // saveDir keeps each checkpoint in a file that is named for it, and gets that name only once whole.
-// It is synced first, since the save before it is then deleted, and a region's caches may all lose power together.
-// A part, or an earlier release's save, may be torn after a power cut, which its loader finds out, and prove before it counts as a copy.
+// It and its name are synced first, since the save before it is then deleted, and a region's caches may all lose power together.
+// An earlier release's save or part may be torn after a power cut, which its loader finds out, and prove before it counts as a copy.
 type saveDir struct {
-	dir   string
-	limit int64
-	room  Room
+	limit  int64
+	sync   func(*os.File) error
+	rename func(from, to string) error // durably
 	// spare, if set, is what saves of over half the limit may take together, beside it.
 	spare func() int64
 	// keepsLast keeps a job's last save from giving way before it has been handed over.
 	keepsLast bool
-	unsynced  bool        // for parts, which replace nothing
 	crowded   atomic.Bool // a save has been refused for want of room
 
-	mu      sync.Mutex
-	jobs    map[job][]*saved // in attempt order
-	last    list.List        // each job's best save, oldest first
-	handed  list.List        // but for those that the stores have
-	outdone list.List        // the others, which are only to fall back on
-	wanted  int64            // room for want of which saves were refused
-	used    int64            // with the saves that are still arriving
-	outsize int64            // the same, for those in the spare room
+	mu      sync.Mutex // never held over a call to a disk
+	home    folder     // for new saves
+	held    map[*disk]int
+	trash   map[*disk][]saved // for unlock to delete
+	jobs    map[job][]*saved  // in attempt order
+	last    list.List         // each job's best save, oldest first
+	handed  list.List         // but for those that the stores have
+	outdone list.List         // the others, which are only to fall back on
+	wanted  int64             // room for want of which saves were refused
+	used    int64             // with the saves that are still arriving
+	outsize int64             // the same, for those in the spare room
 }
 
 func newSaveDir(dir string, limit int64, room Room) *saveDir {
-	return &saveDir{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
+	return &saveDir{
+		limit: limit, sync: durable.Sync, rename: durable.Rename, home: folder{dir, &disk{Disk: Disk{Dir: dir}, room: room}},
+		held: map[*disk]int{}, trash: map[*disk][]saved{}, jobs: map[job][]*saved{},
+	}
 }
 
 // scan takes up all the saves that are on disk, even past the limit or the room, which only keep new ones out. It comes before any other call.
 // None is dated after began, whatever the clock has done.
 func (v *saveDir) scan(began time.Time) error {
-	if err := os.MkdirAll(v.dir, 0o700); err != nil {
+	v.home.scanned.Store(true)
+	if err := durable.MkdirAll(v.home.dir, 0o700); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(v.dir)
+	return v.scanFolder(v.home, began)
+}
+
+func (v *saveDir) scanFolder(in folder, began time.Time) error {
+	entries, err := os.ReadDir(in.dir)
 	if err != nil {
 		return err
 	}
 	var found []*saved
 	for _, e := range entries {
-		s, hash := &saved{}, ""
+		s, hash := &saved{on: in}, ""
 		fields := []any{&s.piece, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash}
 		_, badName := fmt.Sscanf(e.Name(), piecePrefix+nameFormat, fields...)
 		if badName != nil {
@@ -110,7 +123,7 @@ func (v *saveDir) scan(began time.Time) error {
 		info, gone := e.Info()
 		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
 			if node.CopyForm.MatchString("checkpoints/" + e.Name()) { // unfinished, or of another format
-				_ = os.Remove(filepath.Join(v.dir, e.Name()))
+				_ = os.Remove(filepath.Join(in.dir, e.Name()))
 			}
 			continue
 		}
@@ -120,18 +133,18 @@ func (v *saveDir) scan(began time.Time) error {
 	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
 	for _, s := range found {
 		s.at = began.Add(-max(began.Sub(s.at), 0)) // which is on the monotonic clock, and so safe from later steps too
-		if v.usedBytes()+s.size <= v.limit && v.room.Reserve(s.size) == nil {
+		if v.usedBytes()+s.size <= v.limit && in.room.Reserve(s.size) == nil {
 			s.reserved = s.size
 		}
 		v.mu.Lock()
 		v.count(s.size, +1)
 		v.add(s)
-		v.mu.Unlock()
+		v.unlock()
 	}
 	return nil
 }
 
-func (v *saveDir) path(j job, version Version) string {
+func (f folder) path(j job, version Version) string {
 	name := fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash)
 	if j.piece > 0 {
 		name = fmt.Sprintf(piecePrefix, j.piece) + name
@@ -139,7 +152,7 @@ func (v *saveDir) path(j job, version Version) string {
 	if j.handout != 0 {
 		name = fmt.Sprintf(handoutPrefix, j.handout) + name
 	}
-	return filepath.Join(v.dir, name)
+	return filepath.Join(f.dir, name)
 }
 
 // put keeps a save. Other jobs' last saves give way to it only if the stores have them or, without keepsLast, if they are from before stale.
@@ -149,40 +162,46 @@ func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, s
 	if len(v.versions(j)) == 0 {
 		margin = max(m.Size, v.limit/8)
 	}
-	if err := v.reserve(j, m.Size, margin, stale); err != nil {
+	home := v.currentHome()
+	if home.touched.Store(true); !home.well() {
+		return errNoDisk
+	}
+	if err := v.reserve(home.room, j, m.Size, margin, stale); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(v.dir, "arriving-")
+	f, err := os.CreateTemp(home.dir, "arriving-")
 	if err != nil {
-		v.release(m.Size)
+		v.release(home.room, m.Size)
 		return err
 	}
 	out := bufio.NewWriterSize(f, int(min(m.Size, 256<<10)))
-	if err = errors.Join(m.Copy(out, r), out.Flush()); err == nil && !v.unsynced {
-		err = f.Sync()
+	if err = errors.Join(m.Copy(out, r), out.Flush()); err == nil {
+		err = v.sync(f)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, reserved: m.Size, at: time.Now()})
+		err = v.keep(f.Name(), &saved{job: j, Version: version, on: home, size: m.Size, reserved: m.Size})
 	}
 	if err != nil {
 		_ = os.Remove(f.Name())
-		v.release(m.Size)
+		v.release(home.room, m.Size)
 	}
 	return err
 }
 
 func (v *saveDir) keep(file string, s *saved) error {
+	done := s.on.lockNames(s.job)
+	err := v.rename(file, s.on.path(s.job, s.Version))
 	v.mu.Lock()
-	defer v.mu.Unlock()
-	err := os.Rename(file, v.path(s.job, s.Version))
-	if err == nil {
+	defer v.unlock()
+	if done(); err == nil {
+		s.at = time.Now()
 		v.add(s)
 	}
 	return err
 }
 
 // reserve makes room for a save of job j and a margin. The job's own last save stays, in case this one fails.
-func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
+func (v *saveDir) reserve(room Room, j job, size, margin int64, stale time.Time) error {
 	if size > v.limit/2 {
 		return v.reserveOutsize(j, size)
 	}
@@ -208,12 +227,12 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	} else if v.keepsLast {
 		v.wanted = min(max(v.wanted+size, v.used+size+margin-v.limit), v.limit)
 	}
-	v.mu.Unlock()
+	v.unlock()
 	if !fits {
 		v.crowded.Store(true)
 		return errFull
 	}
-	err := v.room.Reserve(size)
+	err := room.Reserve(size)
 	if err != nil {
 		v.crowded.Store(true)
 		v.mu.Lock()
@@ -230,7 +249,7 @@ func (v *saveDir) reserveOutsize(j job, size int64) error {
 		most = v.spare()
 	}
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	defer v.unlock()
 	for len(v.jobs[j]) > 1 && v.outsize+size > most && size <= most {
 		v.remove(v.jobs[j][0])
 	}
@@ -254,22 +273,22 @@ func (v *saveDir) count(size, sign int64) {
 	}
 }
 
-func (v *saveDir) release(size int64) {
+func (v *saveDir) release(room Room, size int64) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.count(size, -1)
-	v.room.Release(size)
+	room.Release(size)
 }
 
 // add files a save whose room is reserved, and drops what it supersedes, or it if it came late. It needs v.mu.
 func (v *saveDir) add(s *saved) {
+	v.held[s.on.disk]++
 	all := v.jobs[s.job]
 	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
-	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
+	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place, or is on another disk
 		old := all[i]
-		v.count(old.size, -1)
-		v.room.Release(old.reserved)
-		old.size, old.reserved, old.unproved = s.size, s.reserved, false
+		v.free(old)
+		old.on, old.size, old.reserved, old.unproved = s.on, s.size, s.reserved, s.unproved
 		return
 	}
 	var loser *saved
@@ -305,16 +324,21 @@ func (s *saved) moveTo(l *list.List) {
 	s.in, s.place = l, l.PushBack(s)
 }
 
-// remove needs v.mu. A load that has the file open is not disturbed.
+// remove needs v.mu, and unlock to follow. A load that has the file open is not disturbed.
 func (v *saveDir) remove(s *saved) {
-	_ = os.Remove(v.path(s.job, s.Version))
 	s.in.Remove(s.place)
 	v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s })
 	if len(v.jobs[s.job]) == 0 {
 		delete(v.jobs, s.job)
 	}
+	v.free(s)
+}
+
+func (v *saveDir) free(s *saved) {
 	v.count(s.size, -1)
-	v.room.Release(s.reserved)
+	s.on.room.Release(s.reserved)
+	v.held[s.on.disk]--
+	v.trash[s.on.disk] = append(v.trash[s.on.disk], *s)
 }
 
 func (v *saveDir) versions(j job) (versions []Version) {
@@ -336,12 +360,18 @@ func (v *saveDir) best(j job) (s saved, ok bool) {
 	return s, false
 }
 
-func (v *saveDir) open(j job, version Version) (*os.File, error) { return os.Open(v.path(j, version)) }
+func (v *saveDir) open(j job, version Version) (*os.File, error) {
+	s, ok := v.find(j, version)
+	if !ok {
+		return nil, os.ErrNotExist
+	}
+	return os.Open(s.on.path(j, version))
+}
 
 // discard drops the job's saves up to an attempt's. A stale attempt cannot take its successor's.
 func (v *saveDir) discard(j job, attempt uint32) {
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	defer v.unlock()
 	for len(v.jobs[j]) > 0 && v.jobs[j][0].Attempt <= attempt {
 		v.remove(v.jobs[j][0])
 	}
@@ -349,7 +379,7 @@ func (v *saveDir) discard(j job, attempt uint32) {
 
 func (v *saveDir) expire(before time.Time) {
 	v.mu.Lock()
-	defer v.mu.Unlock()
+	defer v.unlock()
 	for _, l := range []*list.List{&v.last, &v.handed} {
 		for e := l.Front(); e != nil && e.Value.(*saved).at.Before(before); e = l.Front() {
 			for j := e.Value.(*saved).job; len(v.jobs[j]) > 0; {

@@ -40,7 +40,9 @@ type service struct {
 	node        *node.Node
 	role        api.Role
 	began       time.Time
-	incarnation string
+	incarnation atomic.Pointer[string]
+	disks       []*disk
+	moving      sync.Mutex // held while another is chosen for new saves
 	doubts      atomic.Pointer[doubts]
 	refusal     atomic.Pointer[error] // why its drain has not ended
 	saveDir     *saveDir
@@ -55,8 +57,9 @@ func WithParts(limit int64) int64 { return limit + limit/2 }
 
 // newService keeps at most limit bytes of saves in dir, and half as many of parts beside it. It also serves the saves in others.
 func newService(n *node.Node, role api.Role, dir string, limit int64, room Room, others ...*saveDir) *service {
-	s := &service{node: n, role: role, began: time.Now(), incarnation: rand.Text(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+"-parts", WithParts(limit)-limit, room), offsite: func(job) {}, opened: make(chan struct{})}
-	s.parts.unsynced = true
+	s := &service{node: n, role: role, began: time.Now(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+partsSuffix, WithParts(limit)-limit, room), offsite: func(job) {}, opened: make(chan struct{})}
+	s.disks, s.parts.home.disk = []*disk{s.saveDir.home.disk}, s.saveDir.home.disk
+	s.incarnation.Store(new(rand.Text()))
 	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
@@ -88,6 +91,9 @@ func (s *service) open() (err error) {
 	for _, v := range s.saveDirs() {
 		err = errors.Join(err, v.scan(s.began))
 	}
+	for _, d := range s.disks[1:] {
+		s.judge(d, s.takeUp(d))
+	}
 	s.saveDir.keepsLast, s.parts.keepsLast = true, true
 	return err
 }
@@ -102,6 +108,9 @@ func (s *service) run(ctx context.Context) {
 	defer copying.Wait()
 	copying.Go(func() { s.handOver(ctx, toPeers, toStores) })
 	copying.Go(func() { s.repair(ctx, toPeers, toStores) })
+	for _, d := range s.disks {
+		copying.Go(func() { s.watchDisk(ctx, d) })
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -123,8 +132,12 @@ type Server struct {
 }
 
 // NewServer mounts the service on n. It keeps at most limit bytes in dir, and half as many of parts beside it, all reserved from room.
-func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
+// It also finds what the other disks hold, and turns to one of them if that of dir fails.
+func NewServer(n *node.Node, dir string, limit int64, room Room, others ...Disk) (*Server, error) {
 	s := &Server{service: newService(n, api.Role_ROLE_CACHE, dir, limit, room)}
+	for _, d := range others {
+		s.disks = append(s.disks, &disk{Disk: d})
+	}
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
@@ -174,6 +187,10 @@ func (s *service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) 
 	var versions []Version
 	for _, v := range s.loadsOf {
 		versions = append(versions, v.versions(j)...)
+	}
+	if len(versions) == 0 && s.mayHoldMore() {
+		http.Error(w, "one of this cache's disks has yet to load", http.StatusServiceUnavailable)
+		return
 	}
 	_ = json.NewEncoder(w).Encode(versions) // fails only if the caller has gone
 }

@@ -232,6 +232,24 @@ const SavesFolder = "checkpoints"
 // Saves returns the disk that checkpoints share: the first that had some at the start, or else the first.
 func (s *Set) Saves() (Spec, *blockstore.Store) { return s.saves.Spec, s.saves.Store }
 
+// Other is a disk beside that of Saves.
+type Other struct {
+	Spec
+	Loaded <-chan struct{}
+	// Store may be called once Loaded is closed. It returns nil if the disk could not be opened.
+	Store func() *blockstore.Store
+}
+
+// Others may hold checkpoints from an earlier start, and may have to take them.
+func (s *Set) Others() (others []Other) {
+	for _, d := range s.disks.all {
+		if d != s.saves {
+			others = append(others, Other{d.Spec, d.opened, func() *blockstore.Store { return d.Store }})
+		}
+	}
+	return others
+}
+
 func (s *Set) sum(of func(*disk) int64) (total int64) {
 	for _, d := range s.inUse() {
 		total += of(d)

@@ -20,7 +20,7 @@ func FuzzReaders(f *testing.F) {
 	for _, name := range []string{"Events", "Note", "deep", "Runs", "Columns", "TTree", "\x01x"} {
 		f.Add(bytes.ReplaceAll(good, []byte(name), []byte(name[:len(name)-1]+"\xe9")))
 	}
-	var rd Reader
+	rd := Reader{Memory: 256 << 20}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		check := func(_ any, err error) {
 			t.Helper()
