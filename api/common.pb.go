@@ -1076,6 +1076,7 @@ type Claims struct {
 	StoredDigest  []byte                 `protobuf:"bytes,13,opt,name=stored_digest,json=storedDigest,proto3" json:"stored_digest,omitempty"` // receipt: Stored.Digest of what store `name` has synced
 	Holdings      string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                             // receipt: the store's NodeStatus.holdings, from before it last saw the object
 	ListBytes     int64                  `protobuf:"varint,60,opt,name=list_bytes,json=listBytes,proto3" json:"list_bytes,omitempty"`         // receipt: the size of the object's manifest
+	LentTo        string                 `protobuf:"bytes,340,opt,name=lent_to,json=lentTo,proto3" json:"lent_to,omitempty"`                  // of a Ticket's capability: the id of a site's token, with which it ends too. It follows the signed claims.
 	ReadsSaves    uint64                 `protobuf:"varint,150,opt,name=reads_saves,json=readsSaves,proto3" json:"reads_saves,omitempty"`     // data capability: may read the saves and parts of this task, and change none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1256,6 +1257,13 @@ func (x *Claims) GetListBytes() int64 {
 		return x.ListBytes
 	}
 	return 0
+}
+
+func (x *Claims) GetLentTo() string {
+	if x != nil {
+		return x.LentTo
+	}
+	return ""
 }
 
 func (x *Claims) GetReadsSaves() uint64 {
@@ -1548,7 +1556,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x10sample_stretches\x18\x98\x01 \x01(\rR\x0fsampleStretches\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x95\x06\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1575,7 +1583,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\x12\x1a\n" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12\x1d\n" +
 	"\n" +
-	"list_bytes\x18< \x01(\x03R\tlistBytes\x12 \n" +
+	"list_bytes\x18< \x01(\x03R\tlistBytes\x12\x18\n" +
+	"\alent_to\x18\xd4\x02 \x01(\tR\x06lentTo\x12 \n" +
 	"\vreads_saves\x18\x96\x01 \x01(\x04R\n" +
 	"readsSaves\"W\n" +
 	"\x06Holder\x12\x16\n" +

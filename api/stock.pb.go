@@ -274,6 +274,7 @@ type Ticket struct {
 	Steady           bool                   `protobuf:"varint,5,opt,name=steady,proto3" json:"steady,omitempty"`                                               // it keeps off reclaimable machines
 	Binding          []byte                 `protobuf:"bytes,6,opt,name=binding,proto3" json:"binding,omitempty"`                                              // a Binding
 	Signer           string                 `protobuf:"bytes,7,opt,name=signer,proto3" json:"signer,omitempty"`
+	Lend             bool                   `protobuf:"varint,8,opt,name=lend,proto3" json:"lend,omitempty"` // a handout's capabilities are to get Claims.lent_to
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -355,6 +356,13 @@ func (x *Ticket) GetSigner() string {
 		return x.Signer
 	}
 	return ""
+}
+
+func (x *Ticket) GetLend() bool {
+	if x != nil {
+		return x.Lend
+	}
+	return false
 }
 
 // Sighting is what a relay last heard of an attempt while no leader answered.
@@ -613,7 +621,7 @@ const file_api_stock_proto_rawDesc = "" +
 	"\x04jobs\x18\x02 \x03(\rR\x04jobs\"N\n" +
 	"\aTickets\x12)\n" +
 	"\atickets\x18\x01 \x03(\v2\x0f.tess.v1.TicketR\atickets\x12\x18\n" +
-	"\acovered\x18\x02 \x01(\rR\acovered\"\xde\x01\n" +
+	"\acovered\x18\x02 \x01(\rR\acovered\"\xf2\x01\n" +
 	"\x06Ticket\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12$\n" +
@@ -621,7 +629,8 @@ const file_api_stock_proto_rawDesc = "" +
 	"\x12machine_disk_bytes\x18\x04 \x01(\x03R\x10machineDiskBytes\x12\x16\n" +
 	"\x06steady\x18\x05 \x01(\bR\x06steady\x12\x18\n" +
 	"\abinding\x18\x06 \x01(\fR\abinding\x12\x16\n" +
-	"\x06signer\x18\a \x01(\tR\x06signer\"\xa6\x01\n" +
+	"\x06signer\x18\a \x01(\tR\x06signer\x12\x12\n" +
+	"\x04lend\x18\b \x01(\bR\x04lend\"\xa6\x01\n" +
 	"\bSighting\x12%\n" +
 	"\x05pilot\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x05pilot\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +

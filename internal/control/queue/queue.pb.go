@@ -1408,6 +1408,7 @@ type Adopt struct {
 	Report        *api.Report            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`      // as in Op.report, and with no outcome if it goes on
 	Finished      bool                   `protobuf:"varint,3,opt,name=finished,proto3" json:"finished,omitempty"` // it goes on only to store its output
 	Refusal       string                 `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`    // why it must come to nothing, if the registry has a reason
+	Begun         bool                   `protobuf:"varint,5,opt,name=begun,proto3" json:"begun,omitempty"`       // like any job that runs, it is stopped neither by a quota nor by a hold of the grid's own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1468,6 +1469,13 @@ func (x *Adopt) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *Adopt) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
 }
 
 // Trim takes from a live attempt the steps that its pilot has given up. They wait as a new piece.
@@ -5238,12 +5246,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05tasks\x18\x02 \x03(\v2\x14.tess.v1.StockedJobsR\x05tasks\"9\n" +
 	"\tStockPage\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\x12\x12\n" +
-	"\x04jobs\x18\x02 \x03(\fR\x04jobs\"\x8c\x01\n" +
+	"\x04jobs\x18\x02 \x03(\fR\x04jobs\"\xa2\x01\n" +
 	"\x05Adopt\x12$\n" +
 	"\x03run\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x03run\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12\x1a\n" +
 	"\bfinished\x18\x03 \x01(\bR\bfinished\x12\x18\n" +
-	"\arefusal\x18\x04 \x01(\tR\arefusal\"[\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\x12\x14\n" +
+	"\x05begun\x18\x05 \x01(\bR\x05begun\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +
