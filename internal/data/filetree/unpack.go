@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -56,6 +57,13 @@ type File struct {
 	Size     int64
 	Modified time.Time // as this file system keeps it
 	Key      Key
+	Sums     []Sum // of its bytes as they were verified, in order
+}
+
+// A Sum is the IEEE CRC-32 of a range of a file. It is quick to check, and tells of a disk's faults, though not of forgery.
+type Sum struct {
+	Offset, Length int64
+	CRC            uint32
 }
 
 // Mode is the permissions of a file or folder.
@@ -101,6 +109,7 @@ func Unpack(ctx context.Context, index *Index, packs []Stored, dir string, earli
 	}
 	for _, e := range index.GetEntries() {
 		f := File{Name: e.Path(), Kind: e.GetKind(), Target: string(e.GetTarget()), Size: e.Size(), Modified: time.Unix(0, e.GetModifiedNs()), Key: keyOf(e, packs)}
+		f.Sums = make([]Sum, len(e.GetChunks()))
 		u.Files, u.Bytes = append(u.Files, f), u.Bytes+f.Size
 		if f.Kind == Entry_KIND_FOLDER {
 			if err := makeFolder(filepath.Join(dir, f.Name)); err != nil {
@@ -179,7 +188,7 @@ func (u *unpacking) link(ctx context.Context, index *Index, earlier []*Tree) ([]
 		}
 		shared := u.Files[i]
 		shared.Modified = d.file.Modified
-		if u.Check(shared) != nil || !holds(name, index.GetEntries()[i]) {
+		if u.Check(shared) != nil || !shared.holds(name, index.GetEntries()[i]) {
 			return os.Remove(name)
 		}
 		u.Files[i], linked[i] = shared, true
@@ -187,19 +196,22 @@ func (u *unpacking) link(ctx context.Context, index *Index, earlier []*Tree) ([]
 	})
 }
 
-// holds reports whether a file has an entry's bytes. Its date cannot tell of a failing device.
-func holds(name string, e *Entry) bool {
-	f, err := os.Open(name)
+// holds reports whether a file has an entry's bytes, and notes their sums. Its date cannot tell of a failing device.
+func (f File) holds(name string, e *Entry) bool {
+	r, err := os.Open(name)
 	if err != nil {
 		return false
 	}
-	defer f.Close()
+	defer r.Close()
 	var data []byte
-	for _, c := range e.GetChunks() {
+	var at int64
+	for i, c := range e.GetChunks() {
 		data = slices.Grow(data[:0], int(c.GetSize()))[:c.GetSize()]
-		if _, err := io.ReadFull(f, data); err != nil || blake3.Sum256(data) != hash(c.GetHash()) {
+		if _, err := io.ReadFull(r, data); err != nil || blake3.Sum256(data) != hash(c.GetHash()) {
 			return false
 		}
+		f.Sums[i] = Sum{at, int64(len(data)), crc32.ChecksumIEEE(data)}
+		at += int64(len(data))
 	}
 	return true
 }
@@ -209,6 +221,7 @@ type want struct {
 	*Chunk
 	file *File
 	at   int64
+	sum  *Sum
 }
 
 // plan divides the chunks that are needed into runs that lie close together.
@@ -216,8 +229,8 @@ func (u *unpacking) plan(index *Index, linked []bool) (runs [][]want, err error)
 	var wants []want
 	for i, e := range index.GetEntries() {
 		var at int64
-		for _, c := range e.GetChunks() {
-			switch w := (want{c, &u.Files[i], at}); {
+		for k, c := range e.GetChunks() {
+			switch w := (want{c, &u.Files[i], at, &u.Files[i].Sums[k]}); {
 			case linked[i]:
 			case len(c.GetInline()) > 0:
 				runs = append(runs, []want{w})
@@ -299,6 +312,7 @@ func (u *unpacking) write(w want, data []byte) error {
 	if len(data) != int(w.GetSize()) || blake3.Sum256(data) != hash(w.GetHash()) {
 		return fmt.Errorf("%w: %s does not match its hash", ErrInvalid, w.file.Name)
 	}
+	*w.sum = Sum{w.at, int64(len(data)), crc32.ChecksumIEEE(data)}
 	f, err := os.OpenFile(filepath.Join(u.Dir, w.file.Name), os.O_WRONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err

@@ -242,6 +242,7 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 	if err == nil {
 		return files, nil
 	}
+	a.resident.Stop() // it may have loaded something that was damaged
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}

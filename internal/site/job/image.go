@@ -49,16 +49,16 @@ func (s *setup) hasImage() bool {
 // unpackImage replaces an image's file by its tree, once for all the jobs that
 // use it here. A tree needs neither FUSE nor unpacking at each start.
 func (s *setup) unpackImage(ctx context.Context, t sandbox.Tenant, it *local.Item, dir string) error {
-	name, file := s.b.GetImage().GetFile().GetPath(), it.Path
-	check := func() error { return local.Intact(it.Stamp) }
+	name, original := s.b.GetImage().GetFile().GetPath(), it.Stamp
 	if tree := it.Tree; tree != nil && name != "image.sif"+filetree.Suffix {
 		return nil // a root directory, which is unpacked already
 	} else if tree != nil {
 		if len(tree.Files) != 1 || tree.Files[0].Size == 0 {
 			return fault.Blame("the image is not one file")
 		}
-		file, check = filepath.Join(tree.Dir, tree.Files[0].Name), func() error { return tree.Check(tree.Files[0]) }
+		original = local.StampIn(tree, tree.Files[0])
 	}
+	file := original.Path
 	t.Image = file
 	box, err := s.buildBox(t)
 	if err != nil {
@@ -69,13 +69,13 @@ func (s *setup) unpackImage(ctx context.Context, t sandbox.Tenant, it *local.Ite
 	defer cancel()
 	disk := s.runner.disk.watch(ctx, box)
 	if strings.HasSuffix(name, ".tar") {
-		err = box.Untar(file, "tree")
+		err = box.Untar(original, "tree")
 	} else {
 		err = s.image.UnpackSIF(ctx, box)
 		time.Sleep(skewOf(box)) // its probation: every later job would get what it has left
 	}
 	disk.lookAgain(err != nil)
-	if err := cmp.Or(disk.failure(), signalled(box, trace.Signalled), check(), err); err != nil {
+	if err := cmp.Or(disk.failure(), signalled(box, trace.Signalled), local.Reread(original), err); err != nil {
 		return err
 	}
 	it.Path = filepath.Join(dir, "image")

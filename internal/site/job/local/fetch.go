@@ -2,6 +2,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,16 +51,18 @@ func (s *Store) wishInput(file *api.File, owner any, fill filler) wish {
 // fetchFile makes the item one file, guarded by the sums of the bytes as they came.
 func (it *Item) fetchFile(ctx context.Context, path string, fill filler) (err error) {
 	var mu sync.Mutex
-	var sums []rangeSum
+	var sums Sums
 	it.Path = path
 	it.Stamp, err = downloadRanges(ctx, path, it.Size, func(ctx context.Context, w io.Writer, offset, length int64) error {
 		sum := crc32.NewIEEE()
 		err := fill(ctx, io.MultiWriter(sum, w), offset, length)
 		mu.Lock()
 		defer mu.Unlock()
-		sums = append(sums, rangeSum{offset, length, sum.Sum32()})
+		sums = append(sums, filetree.Sum{Offset: offset, Length: length, CRC: sum.Sum32()})
 		return err
 	})
+	slices.SortFunc(sums, func(a, b filetree.Sum) int { return cmp.Compare(a.Offset, b.Offset) })
+	it.Stamp.Sums = sums
 	it.guard = &guard{files: []guarded{{path: path, mode: Mode(false), size: it.Size, sums: sums}}}
 	return err
 }
@@ -123,8 +126,8 @@ func (it *Item) fetchSoftware(ctx context.Context, in *api.Input, source stream.
 	if err == nil && u.Transform != nil {
 		err = u.Transform(ctx, it, it.top)
 	}
-	if err == nil {
-		it.guard, err = guardTree(it.Path)
+	if err == nil && it.Path != it.Stamp.Path { // or it is still the one file that was fetched
+		it.guard, err = guardTree(it.Path, it.Tree)
 	}
 	return err
 }

@@ -25,11 +25,6 @@ const rereadShare = 50
 // quickRead is a time for reading them again that any run can spare.
 const quickRead = 20 * time.Millisecond
 
-// A rereadBuffer fits a core's own cache.
-type rereadBuffer [128 << 10]byte
-
-var rereadBuffers = sync.Pool{New: func() any { return new(rereadBuffer) }} //nolint:gochecknoglobals // it holds no state
-
 // A guard tells whether files that stay on the machine from job to job are still what was verified. Any write through
 // the file system changes a file's ctime, which cannot be set back, and such a file is read again. A failing device changes
 // nothing but the bytes, so all are read again before a run's work leaves the machine. It is safe for concurrent use.
@@ -51,17 +46,15 @@ type guarded struct {
 	mode    fs.FileMode
 	changed syscall.Timespec
 	size    int64
-	sums    []rangeSum // of a file's bytes, a link's target or a folder's names
+	sums    Sums // of a file's bytes, a link's target or a folder's names
 }
 
-type rangeSum struct {
-	offset, length int64
-	sum            uint32
-}
-
-// guardTree guards all that is at a path now, which the caller has just verified.
-func guardTree(top string) (*guard, error) {
-	g := &guard{}
+// guardTree guards all that is at a path now, which the caller has just verified. If that is a tree, its files are held to the sums that they came with.
+func guardTree(top string, tree *filetree.Tree) (*guard, error) {
+	g, known := &guard{}, map[string]Sums{}
+	for _, f := range cmp.Or(tree, new(filetree.Tree)).Files {
+		known[filepath.Join(tree.Dir, f.Name)] = f.Sums
+	}
 	err := filepath.WalkDir(top, func(path string, _ fs.DirEntry, err error) error {
 		g.files = append(g.files, guarded{path: path})
 		return err
@@ -77,7 +70,10 @@ func guardTree(top string) (*guard, error) {
 			return err
 		}
 		f.mode, f.changed, f.size = info.Mode(), ctime(info), info.Size()
-		f.sums, err = f.read([]rangeSum{{length: f.size}})
+		if f.sums = known[f.path]; len(f.sums) > 0 {
+			return f.check(true)
+		}
+		f.sums, err = f.read(Sums{{Length: f.size}})
 		return err
 	})
 	g.read, g.readTook = began, time.Since(began)
@@ -87,18 +83,18 @@ func guardTree(top string) (*guard, error) {
 func ctime(info fs.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
 
 // read returns the sums that the ranges have now.
-func (f *guarded) read(ranges []rangeSum) ([]rangeSum, error) {
+func (f *guarded) read(ranges Sums) (Sums, error) {
 	switch f.mode.Type() {
 	case fs.ModeSymlink:
 		target, err := os.Readlink(f.path)
-		return []rangeSum{{sum: crc32.ChecksumIEEE([]byte(target))}}, err
+		return Sums{{CRC: crc32.ChecksumIEEE([]byte(target))}}, err
 	case fs.ModeDir:
 		entries, err := os.ReadDir(f.path)
 		var sum uint32
 		for _, entry := range entries {
 			sum = crc32.Update(sum, crc32.IEEETable, []byte(entry.Name()+"/"))
 		}
-		return []rangeSum{{sum: sum}}, err
+		return Sums{{CRC: sum}}, err
 	case 0:
 	default:
 		return nil, nil
@@ -108,14 +104,13 @@ func (f *guarded) read(ranges []rangeSum) ([]rangeSum, error) {
 		return nil, err
 	}
 	defer file.Close()
-	ranges, buffer := slices.Clone(ranges), rereadBuffers.Get().(*rereadBuffer)
-	defer rereadBuffers.Put(buffer)
+	ranges = slices.Clone(ranges)
 	for i, r := range ranges {
 		sum := crc32.NewIEEE()
-		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, r.offset, r.length), buffer[:]); err != nil {
+		if err := drain(sum, io.NewSectionReader(file, r.Offset, r.Length)); err != nil {
 			return nil, err
 		}
-		ranges[i].sum = sum.Sum32()
+		ranges[i].CRC = sum.Sum32()
 	}
 	return ranges, nil
 }
@@ -124,7 +119,7 @@ func (f *guarded) check(reread bool) error {
 	info, err := os.Lstat(f.path)
 	same := err == nil && info.Mode() == f.mode && (info.IsDir() || info.Size() == f.size)
 	if same && (reread || ctime(info) != f.changed) { // a new link to a file changes that too
-		var sums []rangeSum
+		var sums Sums
 		sums, err = f.read(f.sums)
 		same = err == nil && slices.Equal(sums, f.sums)
 	}

@@ -33,7 +33,7 @@ func rottenTree(t *testing.T) *guard {
 	dir := t.TempDir()
 	name := filepath.Join(dir, "file")
 	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
-	g, err := guardTree(dir)
+	g, err := guardTree(dir, nil)
 	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(0), rot(name)))
 	info, err := os.Stat(name)
 	must(t, err)

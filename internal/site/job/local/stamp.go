@@ -2,7 +2,6 @@ package local
 
 import (
 	"errors"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"os"
@@ -16,21 +15,27 @@ import (
 // ErrDamaged marks a file that has changed on this machine's disk.
 var ErrDamaged = filetree.ErrDamaged
 
-// A Stamp tells whether anything has written to a file since it was known to be good.
+// A Stamp tells whether a file has changed since it was known to be good.
 // What a program made from a changed file is never kept.
 type Stamp struct {
 	Path     string
 	Size     int64
 	Modified time.Time
+	Sums     Sums
 }
 
-// StampOf stamps a file as it is now.
+// StampOf stamps a file as it is now. The caller adds its sums.
 func StampOf(path string) (Stamp, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return Stamp{}, err
 	}
-	return Stamp{path, info.Size(), info.ModTime()}, nil
+	return Stamp{Path: path, Size: info.Size(), Modified: info.ModTime()}, nil
+}
+
+// StampIn stamps a file of a tree as it was unpacked.
+func StampIn(tree *filetree.Tree, f filetree.File) Stamp {
+	return Stamp{filepath.Join(tree.Dir, f.Name), f.Size, f.Modified, f.Sums}
 }
 
 // Damaged is the error for a file that has changed.
@@ -50,20 +55,18 @@ func Intact(stamps ...Stamp) error {
 	return nil
 }
 
-// stampedReader fails at the end of a file that has changed.
-type stampedReader struct {
-	io.ReadCloser
-	stamp Stamp
-}
-
-func (r stampedReader) Read(p []byte) (int, error) {
-	n, err := r.ReadCloser.Read(p)
-	if errors.Is(err, io.EOF) {
-		if err := Intact(r.stamp); err != nil {
-			return n, err
+// Reread is Intact, and reads the files too.
+func Reread(stamps ...Stamp) error {
+	for _, s := range stamps {
+		f, err := os.Open(s.Path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(s.Sums.Check(f, s.Path), f.Close()); err != nil {
+			return err
 		}
 	}
-	return n, err
+	return Intact(stamps...)
 }
 
 // seal stamps a file that has just been written, and lets programs read it. Its mode is an
@@ -84,20 +87,15 @@ func Download(path string, fill func(io.Writer) error) (s Stamp, err error) {
 		return s, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	written, read := crc32.NewIEEE(), crc32.NewIEEE()
-	if err := fill(io.MultiWriter(f, written)); err != nil {
+	var written Summer
+	if err := fill(io.MultiWriter(f, &written)); err != nil {
 		return s, err
 	}
 	if s, err = seal(path); err != nil {
 		return s, err
 	}
-	if _, err := io.Copy(read, io.NewSectionReader(f, 0, s.Size)); err != nil {
-		return s, err
-	}
-	if read.Sum32() != written.Sum32() {
-		return s, s.Damaged()
-	}
-	return s, nil
+	s.Sums = written.Sums()
+	return s, s.Sums.Check(io.NewSectionReader(f, 0, s.Size), path)
 }
 
 // WriterFunc makes a function an io.Writer.
@@ -113,13 +111,16 @@ func Mode(executable bool) fs.FileMode {
 	return 0o644
 }
 
-// Open returns a reader that fails at the end if the file has changed.
+// Open returns a reader that fails before its end if the file has changed.
 func (s Stamp) Open() (io.ReadCloser, error) {
 	r, err := os.Open(s.Path)
 	if err != nil {
 		return nil, err
 	}
-	return stampedReader{r, s}, nil
+	return struct {
+		io.Reader
+		io.Closer
+	}{s.Sums.Checked(r, s.Path), r}, nil
 }
 
 // Link makes the file appear at another path too.
@@ -128,7 +129,7 @@ func (s Stamp) Link(path string) (Stamp, error) {
 		return Stamp{}, err
 	}
 	if os.Link(s.Path, path) == nil {
-		return Stamp{path, s.Size, s.Modified}, nil
+		return Stamp{path, s.Size, s.Modified, s.Sums}, nil
 	}
 	// Some file systems have no links between folders.
 	return Download(path, func(w io.Writer) error {

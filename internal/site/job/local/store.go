@@ -1,7 +1,7 @@
 // Package local keeps verified files on this machine's disk, and tells whether they have changed there since.
 //
-// A Stamp goes by a file's size and date, and is all that a file needs which is hashed again before it leaves.
-// An Item of the Store stays from job to job, so its bytes are read again too.
+// Whatever rests on the disk has Sums from when it was known to be right. A Stamp checks them whenever the pilot reads its file.
+// An Item of the Store stays from job to job, and programs read it, so its bytes are read again after them.
 package local
 
 import (
@@ -288,7 +288,7 @@ func (all Items) RereadLater() func() error {
 	}
 }
 
-// each passes over what programs have only copies of, which were checked when they were made.
+// each passes over what programs have only copies of, which their sandboxes check.
 func (all Items) each(check func(*guard) error) (first error) {
 	for _, it := range all {
 		if it.copied {
@@ -301,6 +301,3 @@ func (all Items) each(check func(*guard) error) (first error) {
 	}
 	return first
 }
-
-// CheckOriginal follows the making of a copy of the item, and fails if that may differ from what was verified.
-func (it *Item) CheckOriginal() error { return it.guard.check(0) }

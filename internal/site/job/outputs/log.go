@@ -35,7 +35,8 @@ type Log struct {
 // LogMark is a moment in a log. The head only grows, so its length stands for it.
 type LogMark struct {
 	head    int64
-	tail    []byte // at most tailMax of its last bytes count
+	sum     local.Summer // of the head
+	tail    []byte       // at most tailMax of its last bytes count
 	Written int64
 }
 
@@ -70,6 +71,7 @@ func (l *Log) Keep(p []byte) (int, error) {
 }
 
 func (l *Log) grow(p []byte) error {
+	_, _ = l.sum.Write(p) // cannot fail
 	if l.file == nil && l.head+int64(len(p)) <= smallFile {
 		l.data = append(l.data[:l.head], p...)
 		l.head += int64(len(p))
@@ -104,6 +106,12 @@ func (l *Log) headReader() io.ReaderAt {
 	return bytes.NewReader(l.data[:l.head])
 }
 
+// checkedHead returns a function that reads the head as it is now, and fails if that has changed on the disk.
+func (l *Log) checkedHead() func() io.Reader {
+	head, length, sums := l.headReader(), l.head, l.sum.Sums()
+	return func() io.Reader { return sums.Checked(io.NewSectionReader(head, 0, length), l.name) }
+}
+
 // Failed reports whether output was lost to a fault of the disk.
 func (l *Log) Failed() error {
 	l.mu.Lock()
@@ -118,12 +126,12 @@ func (l *Log) Failed() error {
 func (l *Log) Snapshot() parcel.Source {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	head, length, end := l.headReader(), l.head, l.keptTail()
-	if l.Written > length+int64(len(end)) {
+	head, end := l.checkedHead(), l.keptTail()
+	if l.Written > l.head+int64(len(end)) {
 		end = append([]byte(api.LogCut), end...)
 	}
 	return parcel.Source{Name: l.name, Open: func() (io.ReadCloser, error) {
-		return io.NopCloser(io.MultiReader(io.NewSectionReader(head, 0, length), bytes.NewReader(end))), nil
+		return io.NopCloser(io.MultiReader(head(), bytes.NewReader(end))), nil
 	}}
 }
 
@@ -186,12 +194,12 @@ func (l *Log) Truncate(length int64) {
 	case length > l.head:
 		l.tail, l.Written = slices.Clone(l.tail[:length-l.head]), length
 	default:
-		head := io.NewSectionReader(l.headReader(), 0, length)
+		head := l.checkedHead()()
 		if l.file != nil {
 			l.old = append(l.old, l.file)
 		}
 		l.data, l.file, l.LogMark = nil, nil, LogMark{Written: length}
-		_, err := io.Copy(local.WriterFunc(func(p []byte) (int, error) { return len(p), l.grow(p) }), head)
+		_, err := io.Copy(local.WriterFunc(func(p []byte) (int, error) { return len(p), l.grow(p[:min(int64(len(p)), length-l.head)]) }), head)
 		l.err = cmp.Or(l.err, err)
 	}
 }

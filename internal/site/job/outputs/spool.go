@@ -97,13 +97,26 @@ func Adopt(dir string, members []parcel.File) (files []File, _ error) {
 		}
 		files = append(files, File{Name: member.Name, Executable: member.Executable, Stamp: stamp})
 	}
-	// The files were verified before they were stamped, so they are read once more.
-	again, err := parcel.New(Sources("", files), nil)
+	// The files were verified before they were stamped, so they are hashed once more, and summed from the same bytes.
+	sources, sums := Sources("", files), make([]local.Summer, len(files))
+	for i, f := range files {
+		sources[i].Open = func() (io.ReadCloser, error) {
+			r, err := os.Open(f.Path)
+			return struct {
+				io.Reader
+				io.Closer
+			}{io.TeeReader(r, &sums[i]), r}, err
+		}
+	}
+	again, err := parcel.New(sources, nil)
 	if err != nil {
 		return nil, err
 	}
 	if !slices.EqualFunc(again.Files, members, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
 		return nil, local.Stamp{Path: dir}.Damaged()
+	}
+	for i := range files {
+		files[i].Sums = sums[i].Sums()
 	}
 	return files, nil
 }
@@ -191,9 +204,18 @@ func (s *Spool) Copy(name string, f *os.File, info fs.FileInfo) (File, error) {
 // keep is copy, or with link set, for a file that nothing writes to any more, does not copy a large one.
 func (s *Spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept File, err error) {
 	kept = File{Name: name, Executable: info.Mode()&0o100 != 0, Stamp: local.Stamp{Size: info.Size(), Modified: info.ModTime()}}
+	take := func(w io.Writer) error {
+		var sum local.Summer
+		err := local.Take(io.MultiWriter(w, &sum), f, kept.Size)
+		if kept.Sums = sum.Sums(); err == nil && kept.Sums[0].Length < kept.Size {
+			return io.ErrUnexpectedEOF
+		}
+		return err
+	}
 	if s.hold(kept.Size) {
-		kept.Data = make([]byte, kept.Size)
-		_, err = io.ReadFull(f, kept.Data)
+		data := bytes.NewBuffer(make([]byte, 0, kept.Size))
+		err = take(data)
+		kept.Data = data.Bytes()
 		return kept, err
 	}
 	if kept.Path, err = s.NewPath(); err != nil {
@@ -201,13 +223,11 @@ func (s *Spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept
 	}
 	// Linking the descriptor keeps the very file that was checked.
 	if link && unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.Path, unix.AT_SYMLINK_FOLLOW) == nil {
-		return kept, nil
+		err = take(io.Discard)
+		return kept, err
 	}
 	// Some file systems have no links between folders.
-	copied, err := local.Download(kept.Path, func(w io.Writer) error {
-		_, err := io.CopyN(w, f, kept.Size)
-		return err
-	})
+	copied, err := local.Download(kept.Path, take)
 	kept.Modified = copied.Modified
 	return kept, err
 }

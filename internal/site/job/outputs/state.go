@@ -239,8 +239,13 @@ func Restore(box *workdir.Box, at string, state []File) error {
 		}
 	}
 	for _, f := range state {
+		if f.Shape.HasBytes() {
+			if err := box.NoteState(w, f.Name, f.Sums); err != nil && !errors.Is(err, fs.ErrPermission) { // a program may have locked its folder
+				return err
+			}
+		}
 		if f.Shape != nil && f.Shape.Sent && box.Sent.Has(f.Name) {
-			if err := box.Sent.Recognise(w, f.Name); err != nil {
+			if err := box.Sent.Recognise(w, f.Name, f.Sums); err != nil {
 				return err
 			}
 		}

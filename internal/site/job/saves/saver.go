@@ -162,6 +162,9 @@ func (s *Saver) try(current *Save) (hopeless bool, err error) {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt, Handout: id.GetHandout()}, v.Serial
 	}
 	err = s.Keeper.Save(s.ctx, s.Binding.GetCheckpointCapability(), id, serial, p)
+	if errors.Is(err, parcel.ErrSource) {
+		s.last = nil // so the next try reads every file, and finds one that is damaged
+	}
 	return errors.Is(err, checkpoint.ErrTooLarge), err
 }
 

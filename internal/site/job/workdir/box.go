@@ -44,8 +44,9 @@ type Box struct {
 	// Untraced is set if its programs use a debugger.
 	Untraced bool
 
-	home *Boxes
-	user string
+	home  *Boxes
+	user  string
+	state Sent // the files of a save, as they were put in
 }
 
 // Acquire returns an empty sandbox that is ready to run programs.
@@ -59,7 +60,7 @@ func (s *Boxes) Acquire(t sandbox.Tenant) (*Box, error) {
 		return nil, err
 	}
 	seen := box.Watch()
-	return &Box{Sandbox: box, Seen: seen, SeenOfProgram: seen, home: s, user: t.User}, nil
+	return &Box{Sandbox: box, Seen: seen, SeenOfProgram: seen, home: s, user: t.User, state: Sent{}}, nil
 }
 
 // NewProgram comes before a program is started.
@@ -92,32 +93,32 @@ func (b *Box) PutSent(bundle *local.Item) (err error) {
 	if b.Sent.fromTree() {
 		own, _ = b.takeOut() // what it lacks is copied again
 	}
-	b.Sent = nil
+	b.Sent, b.state = nil, Sent{}
 	if err := b.Clear(); err != nil || bundle == nil {
 		if own != nil {
 			return errors.Join(err, sandbox.RemoveAll(own.dir))
 		}
 		return err
 	}
+	defer func() {
+		if errors.Is(err, local.ErrDamaged) || fault.OfDisk(err) {
+			bundle.Spoil()
+		}
+	}()
 	if tree := bundle.Tree; tree != nil {
 		if own == nil {
 			own = b.home.takeCopy(b.user, tree)
 		}
 		b.Sent, err = lend(context.Background(), b.Sandbox, tree, own)
-		if err = cmp.Or(err, bundle.CheckOriginal()); errors.Is(err, filetree.ErrDamaged) {
-			b.Sent = nil // or a later job would take the copy for sound
-			bundle.Spoil()
-			b.home.dropCopies()
-		}
-		return cmp.Or(err, b.noteSums())
+		return err
 	}
 	work, err := b.OpenWork()
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	b.Sent, err = work.unpack(bundle.Path)
-	return cmp.Or(local.Intact(bundle.Stamp), err, b.noteSums())
+	b.Sent, err = work.unpack(bundle.Stamp)
+	return err
 }
 
 // workingCopy is a user's sent files, between two steps.
@@ -177,17 +178,6 @@ func (s *Boxes) keepCopy(c *workingCopy) (dropped []*workingCopy) {
 		dropped, size, s.copies = append(dropped, s.copies[0]), size-s.copies[0].size, s.copies[1:]
 	}
 	return dropped
-}
-
-// dropCopies follows damage to a tree, from which any of them may have been made.
-func (s *Boxes) dropCopies() {
-	s.mu.Lock()
-	dropped := s.copies
-	s.copies = nil
-	s.mu.Unlock()
-	for _, c := range dropped {
-		_ = sandbox.RemoveAll(c.dir) // the pilot's exit removes what is left
-	}
 }
 
 // takeCopy removes the user's newest copy that has most of a tree, if there is one.

@@ -9,10 +9,10 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/platform/execfile"
+	"example.org/tess/internal/site/job/local"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -26,7 +26,7 @@ type sentFile struct {
 	fs.FileInfo
 	key      filetree.Key // zero unless it is from a tree
 	restored bool         // from a save, so it is no copy for another job
-	sum      fileSum
+	sums     local.Sums
 }
 
 // Has reports whether a name was sent.
@@ -51,7 +51,7 @@ func (s Sent) pristine(name string, now fs.FileInfo) bool {
 	if then == nil || s[name].restored || then.Mode() != now.Mode() || !os.SameFile(then, now) {
 		return false
 	}
-	return now.IsDir() || s.Untouched(name, now) && then.Sys().(*syscall.Stat_t).Ctim == now.Sys().(*syscall.Stat_t).Ctim
+	return now.IsDir() || s.Untouched(name, now) && ctime(then) == ctime(now)
 }
 
 // DiskUsed is at least what the files take on disk.
@@ -100,6 +100,9 @@ func lend(ctx context.Context, box *sandbox.Sandbox, tree *filetree.Tree, c *wor
 	if kept, err = prune(box.Work(), wanted); err != nil {
 		return nil, err
 	}
+	if err := kept.dropDamaged(box.Work()); err != nil {
+		return nil, err
+	}
 	var missing []filetree.File
 	for _, f := range tree.Files {
 		if kept.Has(f.Name) {
@@ -125,9 +128,24 @@ func lend(ctx context.Context, box *sandbox.Sandbox, tree *filetree.Tree, c *wor
 		return nil, err
 	}
 	for i, f := range missing {
-		kept[f.Name] = sentFile{FileInfo: made[i], key: f.Key}
+		kept[f.Name] = sentFile{FileInfo: made[i], key: f.Key, sums: f.Sums}
 	}
 	return kept, nil
+}
+
+// dropDamaged removes from a folder, and from the list, the files that have changed while they rested.
+func (s Sent) dropDamaged(dir string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	changed, err := s.reread(root)
+	for _, name := range changed {
+		delete(s, name)
+		err = cmp.Or(err, root.Remove(name))
+	}
+	return err
 }
 
 // prune removes from a folder all but what is wanted and pristine, and lists that.
@@ -147,7 +165,7 @@ func prune(dir string, wanted Sent) (Sent, error) {
 	})
 }
 
-// copyOut copies a file or link of a tree. Where the file system can, the two share their blocks.
+// copyOut copies a file or link of a tree. It checks the bytes as it does.
 func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 	switch f.Kind {
 	case filetree.Entry_KIND_FOLDER:
@@ -155,7 +173,7 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 	case filetree.Entry_KIND_LINK:
 		return os.Symlink(f.Target, name)
 	}
-	from, err := os.Open(filepath.Join(tree.Dir, f.Name))
+	from, err := local.StampIn(tree, f).Open()
 	if err != nil {
 		return cmp.Or(tree.Check(f), err)
 	}
@@ -169,10 +187,10 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 }
 
 // Recognise lets a sent file that has come back with a state count as untouched again.
-func (s Sent) Recognise(w Dir, name string) error {
+func (s Sent) Recognise(w Dir, name string, sums local.Sums) error {
 	info, err := w.Lstat(name)
 	if err == nil {
-		s[name] = sentFile{FileInfo: info, key: s[name].key, sum: s[name].sum, restored: true}
+		s[name] = sentFile{FileInfo: info, key: s[name].key, sums: sums, restored: true}
 	}
 	return err
 }

@@ -1,40 +1,95 @@
 package workdir
 
 import (
-	"hash/maphash"
-	"io"
+	"cmp"
+	"context"
+	"errors"
 	"io/fs"
+	"maps"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/job/local"
+	"example.org/tess/internal/site/trace"
 )
 
-// Sent files are judged by their dates, but on tmpfs a write through a memory map may change none.
-// There they are read too, and one that has changed is dated as a disk would have done.
+// A sent file's date tells whether a program has changed it, but not whether the disk has. So each copy is read
+// before a program gets it again, and after that has run. On tmpfs a write through a memory map may change no date either.
+// There a copy that has changed during a run is the program's work, and is dated as a disk would have done.
 
-// A fileSum stands for a file's bytes. The zero one is of a file whose date is enough.
-type fileSum struct {
-	seed maphash.Seed
-	sum  uint64
+// reread returns the files that look untouched, and yet lack the bytes that were sent. The error is one of the machine's.
+func (s Sent) reread(work *os.Root) (changed []string, err error) {
+	names := slices.Collect(maps.Keys(s))
+	err = filetree.InFolders(context.Background(), len(names), func(i int) error {
+		err := s.rereadOne(work, names[i])
+		if !errors.Is(err, local.ErrDamaged) {
+			names[i] = ""
+		}
+		if errno, _ := errors.AsType[syscall.Errno](err); fault.OfMachine(err) || trace.IsFault(errno) {
+			return err
+		}
+		return nil // a program may remove a file, or lock it away
+	})
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || err != nil }), err
 }
 
-func sumOf(work Dir, name string, seed maphash.Seed, buffer []byte) (fileSum, error) {
+func (s Sent) rereadOne(work *os.Root, name string) error {
+	if !s[name].Mode().IsRegular() {
+		return nil
+	}
 	f, err := work.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0) // a running program may have put a pipe there
 	if err != nil {
-		return fileSum{}, err
+		return err
 	}
 	defer f.Close()
-	var h maphash.Hash
-	h.SetSeed(seed)
-	_, err = io.CopyBuffer(&h, struct{ io.Reader }{f}, buffer)
-	return fileSum{seed, h.Sum64()}, err
+	if now, err := f.Stat(); err != nil || !s.Untouched(name, now) {
+		return err
+	}
+	return s[name].sums.Check(f, name)
 }
 
-// eachUndated calls do for each file that looks untouched, if that is no proof in this sandbox.
-func (b *Box) eachUndated(do func(work Dir, name string, f sentFile, buffer []byte) error) error {
-	if len(b.Sent) == 0 || b.DatesEveryWrite() {
+// NoteState has CheckCopies read a file of a saved state too, which has just been put in.
+func (b *Box) NoteState(work Dir, name string, sums local.Sums) error {
+	info, err := work.Lstat(name)
+	if err == nil {
+		b.state[name] = sentFile{FileInfo: info, sums: sums}
+	}
+	return err
+}
+
+// CheckCopies fails if a file that was put in for a program has changed on the disk, and not by a program's doing.
+func (b *Box) CheckCopies() error {
+	if !b.DatesEveryWrite() {
+		return nil
+	}
+	check := func(files Sent) error {
+		return b.eachChanged(files, func(work Dir, name string) error {
+			now, err := work.Lstat(name)
+			if err != nil || ctime(now) != ctime(files[name]) {
+				return nil //nolint:nilerr // a program has written to it and set its date back, or has just removed it
+			} else if changed := ctime(now); now.ModTime().UnixNano() == changed.Nano() {
+				return nil // a program may have written to it before the file system's clock went on
+			}
+			return local.Stamp{Path: name}.Damaged()
+		})
+	}
+	return cmp.Or(check(b.Sent), check(b.state))
+}
+
+// DateChanges comes before any use of untouched or pristine on files that a program has had.
+func (b *Box) DateChanges() error {
+	if b.DatesEveryWrite() {
+		return nil
+	}
+	return b.eachChanged(b.Sent, func(work Dir, name string) error { return work.Chtimes(name, time.Time{}, time.Now()) })
+}
+
+func (b *Box) eachChanged(files Sent, do func(work Dir, name string) error) error {
+	if len(files) == 0 {
 		return nil
 	}
 	work, err := b.OpenWork()
@@ -42,43 +97,11 @@ func (b *Box) eachUndated(do func(work Dir, name string, f sentFile, buffer []by
 		return err
 	}
 	defer work.Close()
-	buffer := make([]byte, 64<<10)
-	for name, f := range b.Sent {
-		if f.Mode()&fs.ModeType != 0 {
-			continue
-		}
-		now, err := work.Lstat(name)
-		if err == nil && b.Sent.Untouched(name, now) {
-			err = do(work, name, f, buffer)
-		} else if !fault.OfMachine(err) {
-			continue
-		}
-		if err != nil {
-			return err
-		}
+	changed, err := files.reread(work.Root)
+	for _, name := range changed {
+		err = cmp.Or(err, do(work, name))
 	}
-	return nil
+	return err
 }
 
-// noteSums follows the putting in of files.
-func (b *Box) noteSums() error {
-	return b.eachUndated(func(work Dir, name string, f sentFile, buffer []byte) (err error) {
-		if f.sum == (fileSum{}) {
-			f.sum, err = sumOf(work, name, maphash.MakeSeed(), buffer)
-			b.Sent[name] = f
-		}
-		return err
-	})
-}
-
-// DateChanges comes before any use of untouched or pristine on files that a program has had.
-func (b *Box) DateChanges() error {
-	return b.eachUndated(func(work Dir, name string, f sentFile, buffer []byte) error {
-		if f.sum != (fileSum{}) {
-			if now, err := sumOf(work, name, f.sum.seed, buffer); fault.OfMachine(err) || err == nil && now == f.sum {
-				return err
-			}
-		}
-		return work.Chtimes(name, time.Time{}, time.Now())
-	})
-}
+func ctime(info fs.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }

@@ -66,14 +66,23 @@ func (w Dir) Write(name string, executable bool, content io.Reader) error {
 }
 
 // unpack copies a bundle in, and lists it.
-func (w Dir) unpack(bundle string) (Sent, error) {
-	f, err := os.Open(bundle)
+func (w Dir) unpack(bundle local.Stamp) (Sent, error) {
+	f, err := bundle.Open()
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
+	names, err := w.unpackEntries(bufio.NewReader(f))
+	if _, damage := io.Copy(io.Discard, f); damage != nil { // only its end tells, and a damaged bundle is not its sender's fault
+		return nil, damage
+	}
+	return names, err
+}
+
+func (w Dir) unpackEntries(bundle io.Reader) (Sent, error) {
 	names := Sent{}
-	for archive := tar.NewReader(bufio.NewReader(f)); ; {
+	for archive := tar.NewReader(bundle); ; {
+		var sum local.Summer
 		h, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return names, nil
@@ -82,12 +91,12 @@ func (w Dir) unpack(bundle string) (Sent, error) {
 			continue
 		}
 		if err == nil {
-			err = w.unpackEntry(h, archive)
+			err = w.unpackEntry(h, archive, &sum)
 		}
 		if err == nil {
 			var info fs.FileInfo
 			info, err = w.Lstat(path.Clean(h.Name))
-			names[path.Clean(h.Name)] = sentFile{FileInfo: info}
+			names[path.Clean(h.Name)] = sentFile{FileInfo: info, sums: sum.Sums()}
 		}
 		if err != nil && !fault.OfMachine(err) {
 			return nil, fault.Blame("cannot unpack what was sent: %v", err)
@@ -98,7 +107,7 @@ func (w Dir) unpack(bundle string) (Sent, error) {
 	}
 }
 
-func (w Dir) unpackEntry(h *tar.Header, content io.Reader) error {
+func (w Dir) unpackEntry(h *tar.Header, content io.Reader, sum *local.Summer) error {
 	name := path.Clean(h.Name)
 	if err := CheckPath(name); err != nil {
 		return err
@@ -123,7 +132,7 @@ func (w Dir) unpackEntry(h *tar.Header, content io.Reader) error {
 		content = first
 		fallthrough
 	case tar.TypeReg:
-		if err := w.Write(name, h.Mode&0o100 != 0, content); err != nil {
+		if err := w.Write(name, h.Mode&0o100 != 0, io.TeeReader(content, sum)); err != nil {
 			return err
 		}
 		date := h.ModTime
@@ -140,7 +149,7 @@ func (w Dir) unpackEntry(h *tar.Header, content io.Reader) error {
 func (w Dir) Inside() string { return w.box.Inside(w.Name()) }
 
 // Untar unpacks an archive into a new folder of the working directory.
-func (b *Box) Untar(file, folder string) error {
+func (b *Box) Untar(file local.Stamp, folder string) error {
 	work, err := b.OpenWork()
 	if err != nil {
 		return err
