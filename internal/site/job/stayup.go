@@ -47,7 +47,8 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 	if err == nil && a.resident.Up() {
 		err = outputs.TakeAway(a.box, files)
 	}
-	if err != nil {
+	// A sent file that has been taken as an output comes back only with a clean directory.
+	if err != nil || slices.ContainsFunc(files, func(f outputs.File) bool { return a.box.Sent.Has(f.Name) }) {
 		a.resident.Stop()
 	}
 	return files, err

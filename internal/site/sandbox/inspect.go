@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -34,6 +36,20 @@ func (c *Sandbox) Writing() []fs.FileInfo {
 		info, err := os.Lstat(link) // its own mode says how the file was opened
 		return err == nil && info.Mode()&0o200 != 0
 	})
+}
+
+// Filters lists the pipes that one of the running program's processes prints to, and that another has for its standard input.
+// It may be called during Run.
+func (c *Sandbox) Filters() []string {
+	var read, printed []string
+	for _, pid := range below(c.supervisor.Pid) {
+		for fd, list := range []*[]string{&read, &printed, &printed} {
+			if file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd)); strings.HasPrefix(file, "pipe:") {
+				*list = append(*list, file)
+			}
+		}
+	}
+	return slices.DeleteFunc(read, func(pipe string) bool { return !slices.Contains(printed, pipe) })
 }
 
 // statFields returns what follows the name in a process's stat, or nothing if it has gone.

@@ -32,8 +32,8 @@ func CheckStaying(words, placeholders []string) error {
 	if unread != nil {
 		return nil //nolint:nilerr // only its own shell can judge it
 	}
-	stays := slices.DeleteFunc(slices.Collect(syntax.Preorder(file)), func(n syntax.Node) bool { return !isStay(n) })
-	if len(stays) > lastStays(file.Stmts) {
+	stays := count(file, isStay)
+	if stays > (ending{counts: isStay}).of(file.Stmts) {
 		return errors.New("what follows tess.stay in the script does not run for each step")
 	}
 	for node := range syntax.Preorder(file) {
@@ -53,7 +53,7 @@ func CheckStaying(words, placeholders []string) error {
 			case err != nil || len(args) == 0 || args[0] == ":":
 			case slices.Contains([]string{"export", "readonly", "local", "set"}, args[0]):
 				err = unfilled(source(script, node), "a variable")
-			case len(stays) > 0 && !isStay(node) || slices.Contains([]string{"[", "test", "cd", "let"}, args[0]):
+			case stays > 0 && !isStay(node) || slices.Contains([]string{"[", "test", "cd", "let"}, args[0]):
 				err = unfilled(source(script, node), "another command")
 			}
 		case *syntax.Redirect:
@@ -67,7 +67,24 @@ func CheckStaying(words, placeholders []string) error {
 			return err
 		}
 	}
+	// Any other program that stays up is known by the placeholders that it is given. The pilot sees to a pipe behind it.
+	takesStep := func(node syntax.Node) bool {
+		call, ok := node.(*syntax.CallExpr)
+		return ok && len(call.Args) > 0 && call.Args[0].Lit() != ":" && unfilled(source(script, call), "") != nil
+	}
+	if count(file, takesStep) > (ending{counts: takesStep, pipes: true}).of(file.Stmts) {
+		return errors.New("what follows the program that is given each step does not run for each step")
+	}
 	return nil
+}
+
+func count(file *syntax.File, counts func(syntax.Node) bool) (n int) {
+	for node := range syntax.Preorder(file) {
+		if counts(node) {
+			n++
+		}
+	}
+	return n
 }
 
 func holds(text, placeholder string) bool {
@@ -94,33 +111,38 @@ func isStay(node syntax.Node) bool {
 	return ok && slices.ContainsFunc(call.Args, func(w *syntax.Word) bool { return strings.TrimPrefix(w.Lit(), "-m") == "tess.stay" })
 }
 
-// lastStays counts the calls of tess.stay that are the last thing that some statements do, unless they fail.
-func lastStays(statements []*syntax.Stmt) (n int) {
+// An ending finds the commands of some kind that are the last thing that a script does, unless they fail.
+type ending struct {
+	counts func(syntax.Node) bool
+	pipes  bool // all of a pipeline is last
+}
+
+func (e ending) of(statements []*syntax.Stmt) (n int) {
 	if len(statements) == 0 || statements[len(statements)-1] == nil || statements[len(statements)-1].Background {
 		return 0
 	}
 	switch last := statements[len(statements)-1].Cmd.(type) {
 	case *syntax.BinaryCmd:
-		if last.Op == syntax.OrStmt {
-			n = lastStays([]*syntax.Stmt{last.X})
+		if last.Op == syntax.OrStmt || e.pipes && last.Op != syntax.AndStmt {
+			n = e.of([]*syntax.Stmt{last.X})
 		}
-		return n + lastStays([]*syntax.Stmt{last.Y})
+		return n + e.of([]*syntax.Stmt{last.Y})
 	case *syntax.Block:
-		return lastStays(last.Stmts)
+		return e.of(last.Stmts)
 	case *syntax.Subshell:
-		return lastStays(last.Stmts)
+		return e.of(last.Stmts)
 	case *syntax.TimeClause:
-		return lastStays([]*syntax.Stmt{last.Stmt})
+		return e.of([]*syntax.Stmt{last.Stmt})
 	case *syntax.CaseClause:
 		for _, item := range last.Items {
-			n += lastStays(item.Stmts)
+			n += e.of(item.Stmts)
 		}
 	case *syntax.IfClause:
 		for ; last != nil; last = last.Else {
-			n += lastStays(last.Then)
+			n += e.of(last.Then)
 		}
 	default:
-		if isStay(last) {
+		if e.counts(last) {
 			n = 1
 		}
 	}

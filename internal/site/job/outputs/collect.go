@@ -16,6 +16,9 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
+// ErrLeftOver says that all that fits an output's pattern is empty folders, which an earlier step may have made.
+var ErrLeftOver = errors.New("an empty output folder may be left from an earlier step")
+
 // Collect takes a finished program's outputs out of its sandbox.
 func (s *Spool) Collect(box *workdir.Box, patterns []string) ([]File, error) {
 	g, err := s.newGathering(box)
@@ -72,14 +75,16 @@ func (g *gathering) gather(patterns []string) ([]File, error) {
 		} else if err != nil {
 			return nil, fault.Blame("cannot look for %s: %v", pattern, err)
 		}
-		g.matched, g.entered = 0, map[string]bool{}
+		g.matched, g.hollow, g.entered = 0, false, map[string]bool{}
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			if err := g.addFound(name, name == path.Clean(pattern)); err != nil {
 				return nil, err
 			}
 		}
 		switch _, err := g.work.Lstat(path.Clean(pattern)); {
-		case g.matched > 0:
+		case g.matched > 0, g.hollow && !g.used:
+		case g.hollow:
+			return nil, ErrLeftOver
 		case leaves(err):
 			return nil, errOutside(pattern)
 		case len(names) > 0 && g.sent.Has(names[0]):
@@ -113,7 +118,7 @@ func (s *Spool) newGathering(box *workdir.Box) (*gathering, error) {
 		work.Close()
 		return nil, err
 	}
-	return &gathering{work: work, view: view, spool: s, sent: box.Sent, found: map[string]File{}, taken: map[string]bool{}}, nil
+	return &gathering{work: work, view: view, spool: s, sent: box.Sent, used: box.Used, found: map[string]File{}, taken: map[string]bool{}}, nil
 }
 
 func (g *gathering) close() {
@@ -160,7 +165,9 @@ type gathering struct {
 	sent    workdir.Sent // left out if untouched
 	found   map[string]File
 	matched int
-	linked  int // how many names it has reached through links
+	hollow  bool // this pattern has matched an empty folder
+	used    bool // see workdir.Box
+	linked  int  // how many names it has reached through links
 	bytes   int64
 
 	// What a program wrote behind a sent link to a folder is an output, unless it is one under another name.
@@ -226,7 +233,7 @@ func (g *gathering) addFolder(name, at string, w way) error {
 		return g.unreadable(name, err)
 	}
 	if len(entries) == 0 && !g.sent.Has(w.real) {
-		g.matched++
+		g.hollow = true
 	}
 	w.inner, w.spelt = true, false
 	for _, entry := range entries {
@@ -363,7 +370,7 @@ func wroteInstead(work workdir.Dir, sent workdir.Sent) string {
 // TakeAway removes a step's outputs from under the program, so that none is changed or counted again.
 // One that is still open may lack its end.
 func TakeAway(box *workdir.Box, outputs []File) error {
-	if len(outputs) == 0 {
+	if box.Used = true; len(outputs) == 0 {
 		return nil
 	}
 	work, err := box.OpenWork()

@@ -43,6 +43,8 @@ type Box struct {
 	Seen, SeenOfProgram func() sandbox.Seen
 	// Untraced is set if its programs use a debugger.
 	Untraced bool
+	// Used is set while it holds what an earlier step of a program that stays up has left.
+	Used bool
 
 	home  *Boxes
 	user  string
@@ -93,7 +95,7 @@ func (b *Box) PutSent(bundle *local.Item) (err error) {
 	if b.Sent.fromTree() {
 		own, _ = b.takeOut() // what it lacks is copied again
 	}
-	b.Sent, b.state = nil, Sent{}
+	b.Sent, b.state, b.Used = nil, Sent{}, false
 	if err := b.Clear(); err != nil || bundle == nil {
 		if own != nil {
 			return errors.Join(err, sandbox.RemoveAll(own.dir))

@@ -1,0 +1,38 @@
+package job
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAFolderThatAnEarlierStepMadeIsNoOutput(t *testing.T) {
+	m := newMachine(t)
+	with := func(second string) outcome {
+		b := staying(m, `cat "$input"; if grep -q A "$input"; then mkdir -p plots/deep; echo A >plots/deep/mass; else `+second+`; fi`)
+		b.Program.Outputs = []string{"plots"}
+		return m.run(b)
+	}
+	with(":").ends(failed, "step 2 of 2 (with space): the program wrote no output plots")
+	with("mkdir -p plots").gives(map[string]string{"plots/deep/mass": "A\n", "stdout": "started\nAstarted\nB"})
+	with("echo B >plots/deep/mass").gives(map[string]string{"plots/deep/mass": "A\nB\n", "stdout": "started\nAB"})
+}
+
+func TestEachStepOfAProgramThatStaysUpAddsToTheSentFile(t *testing.T) {
+	m := newMachine(t)
+	b := staying(m, `cat "$input" >>out`)
+	b.Bundle = m.bundle(map[string]string{"out": "head "})
+	m.run(b).gives(map[string]string{"out": "head Ahead B"})
+}
+
+func TestWhatAProgramThatStaysUpPrintsThroughAPipeIsKept(t *testing.T) {
+	m := newMachine(t)
+	for _, script := range []string{"{ %s; } 2>&1 | grep -v started", `{ exec 5<"$TESS_STEP"; %s; } | sort | grep -v started`} {
+		b := staying(m, `cat "$input"; echo | tee out`)
+		b.Program.Command[2] = fmt.Sprintf(script, b.Program.Command[2])
+		m.run(b).gives(map[string]string{"out": "\n\n", "stdout": "A\nB\n"})
+	}
+	b := staying(m, "")
+	b.Program.Command[2] = `while echo >"$TESS_ASK"; do read -r step <"$TESS_STEP"; echo >out; done | cat`
+	m.run(b).ends(failed, "prints through a pipe")
+	m.run(staying(m, `echo $n | cat | cat >out`)).gives(map[string]string{"out": "1\n2\n"})
+}

@@ -1,0 +1,15 @@
+# With `--stay-up`, a pipe swallowed printed results
+
+**Found by** an independent model tester of the pilots.
+
+**How it showed.** A script that loops over `tess.steps()` was followed by `| grep -v Warning`. Every job committed an empty `stdout`.
+
+**Cause.** A filter keeps what it has read until its input ends, and the program was killed and never ended. Only commands with `tess.stay` were checked for that.
+
+**Fix.** A check of the command cannot see a pipe inside a sent script, so the pilot looks at the processes. If one has printed to another's standard input throughout a step, the pilot ends `$TESS_STEP` and waits for the whole pipeline, as in a plain run. A program that goes on asking fails with the cause.
+
+What follows the program after `;` or `&&` never ran at all. That is now refused for any command that has a step's placeholder, as it was for `tess.stay`.
+
+**Test.** `TestWhatAProgramThatStaysUpPrintsThroughAPipeIsKept` and `TestACommandThatCannotStayUpIsRefused`.
+
+**Cost.** A program that prints through a pipe is started for each step. Every step of any other costs three look-ups for each process, which is not measured.
