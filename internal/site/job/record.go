@@ -45,6 +45,17 @@ func fileFault(box *workdir.Box) error {
 	return nil
 }
 
+// cramped returns an error if a limit that the site has set may have cut the program's work short. One that has failed gives its own reason.
+func cramped(box *workdir.Box, failed bool) error {
+	if limit, reached := box.AtFileLimit(); reached {
+		return fmt.Errorf("%w: %s", errBadFile, trace.FileLimit(limit))
+	}
+	if limit, has := box.SeenOfProgram()[trace.Cramped]; has && !failed {
+		return fmt.Errorf("one of the job's processes failed after it had met this machine's limit of %s", limit)
+	}
+	return nil
+}
+
 // folderLook is how often a run learns that a folder has been replaced under it, so that it need not go on for nothing.
 const folderLook = 10 * time.Second
 
@@ -80,7 +91,7 @@ func (r record) check(failed bool) error {
 	r.disk.lookAgain(failed)
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
-	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(),
+	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
 		signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
 }
 

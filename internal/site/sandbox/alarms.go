@@ -37,8 +37,8 @@ type alarms struct {
 	open     bool
 	fd, pid  int
 	unread   []byte
-	counts   [trace.Events]int
-	details  [trace.Events]string
+	counts   [trace.Impatient + 1]int
+	details  [trace.Impatient + 1]string
 	untraced bool      // the last program was, so that only the supervisor's signals tell of its
 	ended    time.Time // when the last such program did
 }
@@ -78,7 +78,7 @@ func (a *alarms) drain() {
 		a.unread = append(a.unread, buf[:max(n, 0)]...)
 		for bytes.IndexByte(a.unread, 0) >= 0 {
 			var alarm []byte
-			if alarm, a.unread, _ = bytes.Cut(a.unread, []byte{0}); len(alarm) > 0 && trace.Event(alarm[0]-'A') < trace.Events {
+			if alarm, a.unread, _ = bytes.Cut(a.unread, []byte{0}); len(alarm) > 0 && trace.Event(alarm[0]-'A') <= trace.Impatient {
 				a.note(trace.Event(alarm[0]-'A'), string(alarm[1:]))
 			}
 		}
@@ -151,4 +151,13 @@ func (c *Sandbox) Watch() func() Seen {
 		}
 		return seen
 	}
+}
+
+// Impatience counts the times that trace.Impatient has been told. It may be called at any time.
+func (c *Sandbox) Impatience() int {
+	a := &c.alarms
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.drain()
+	return a.counts[trace.Impatient]
 }

@@ -65,8 +65,9 @@ var ErrTooDeep = fmt.Errorf("folders are nested more than %d deep", MaxDepth)
 
 // diskCount adds up the bytes that files take.
 type diskCount struct {
-	total  int64
-	linked map[uint64]bool
+	total   int64
+	linked  map[uint64]bool
+	largest int64 // the size of one file
 }
 
 // add counts what is below the folder that open gives, as far as it can be read: files come and go while a program runs.
@@ -93,7 +94,7 @@ func (d *diskCount) add(open func(string) (*os.Root, error), name string, depth 
 				return err
 			}
 		case !d.linked[stat.Ino]:
-			d.total += stat.Blocks * 512
+			d.total, d.largest = d.total+stat.Blocks*512, max(d.largest, stat.Size)
 			if stat.Nlink > 1 {
 				d.linked[stat.Ino] = true
 			}

@@ -98,6 +98,8 @@ func (c *Sandbox) Pending(thread uint32) (signals []syscall.Signal) {
 	}
 	if exit.Signaled() {
 		signals = append(signals, exit.Signal())
+	} else if exit.ExitStatus() > 0 && inMask(string(text), "SigIgn", unix.SIGPIPE) { // it may have lost its reader
+		signals = append(signals, unix.SIGPIPE)
 	}
 	for status, s := string(text), syscall.Signal(1); s <= 64; s++ {
 		if (inMask(status, "SigPnd", s) || inMask(status, "ShdPnd", s)) && !inMask(status, "SigBlk", s) && !inMask(status, "SigIgn", s) {

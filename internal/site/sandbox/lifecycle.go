@@ -106,6 +106,21 @@ func (c *Sandbox) Clear() error {
 // DiskUsed returns the bytes held in the directories that programs can write to, and in files there
 // that are being written and have no name. Its one error is ErrTooDeep. It may be called during Run.
 func (c *Sandbox) DiskUsed() (int64, error) {
+	count, err := c.countDisk()
+	return count.total, err
+}
+
+// AtFileLimit reports whether a file has reached the limit on its size that the pilot has inherited. It is all that tells of a program that is not traced.
+func (c *Sandbox) AtFileLimit() (limit uint64, reached bool) {
+	var size unix.Rlimit
+	if _ = unix.Getrlimit(unix.RLIMIT_FSIZE, &size); size.Cur == unix.RLIM_INFINITY { // that cannot fail
+		return 0, false
+	}
+	count, _ := c.countDisk() // DiskUsed tells of that error
+	return size.Cur, count.largest >= int64(size.Cur)
+}
+
+func (c *Sandbox) countDisk() (diskCount, error) {
 	count := diskCount{linked: map[uint64]bool{}}
 	var own unix.Stat_t
 	_ = unix.Stat(c.dir, &own) // no file is on device 0
@@ -116,10 +131,10 @@ func (c *Sandbox) DiskUsed() (int64, error) {
 	}))
 	for _, dir := range c.scratch {
 		if err := count.add(os.OpenRoot, dir, 0); err != nil {
-			return count.total, err
+			return count, err
 		}
 	}
-	return count.total, nil
+	return count, nil
 }
 
 // inMemory reports whether the sandbox's files are held in memory.

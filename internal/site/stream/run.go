@@ -29,6 +29,8 @@ type run struct {
 	touched  func(file *api.File, offset, length int64)
 	extents  extents
 
+	impatience impatience // needs mu
+
 	mu   sync.Mutex
 	open map[*response]bool
 	// dropped has the held-up responses that the program left as soon as they began to come, and when. Some readers
@@ -54,6 +56,7 @@ func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(),
 		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
 	}
+	r.impatience.begin(s.Impatience)
 	go func() {
 		ticker := time.NewTicker(tick)
 		defer ticker.Stop()
@@ -62,6 +65,7 @@ func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 			case <-ticker.C:
 				r.mu.Lock()
 				r.noteTime()
+				r.noteImpatience()
 				r.mu.Unlock()
 			case <-ctx.Done():
 				return
@@ -142,7 +146,9 @@ func (r *run) judge(resp *response, taken bool) {
 	if !r.open[resp] {
 		return
 	}
-	delete(r.open, resp)
+	if delete(r.open, resp); resp.stalled() {
+		r.impatience.stalled = time.Now()
+	}
 	defer resp.handle.earlier(resp.soFar())
 	if !taken {
 		resp.handle.abandon(r.extents.source)
@@ -213,7 +219,7 @@ func (d *Doubts) Cleared() (bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	maps.DeleteFunc(d.offsets, func(resp *response, _ int64) bool { return !r.open[resp] })
-	if r.spoilt || len(d.offsets) == 0 && len(r.dropped) > 0 {
+	if r.noteImpatience(); r.spoilt || len(d.offsets) == 0 && len(r.dropped) > 0 {
 		return false, ErrGaveUp
 	}
 	if len(d.offsets) > 0 { // one of them may yet be the grid's fault

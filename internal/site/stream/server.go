@@ -79,6 +79,8 @@ type Session struct {
 	Whole bool
 	// Prompt, if set before Begin, spoils a run that is held up at all. Its program expects a local disk, and may have a deadline that no read shows.
 	Prompt bool
+	// Impatience, if set before Begin, counts the times that the program has ended one of its processes, or left one without a reader.
+	Impatience func() int
 	// Touched, if set before Begin, hears of each range that the program asks for, and of none that is only fetched ahead. Calls overlap.
 	Touched func(file *api.File, offset, length int64)
 

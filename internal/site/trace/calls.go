@@ -28,14 +28,17 @@ type scope struct {
 	names   bool // lookups that open nothing: ROOT makes 17,000 as it starts
 	objects bool // those that make System V objects
 	closes  bool // a network's file system may tell of a failed write only then
+	maps    bool // those that ask for memory
 }
 
 func (s scope) covers(o scope) bool {
-	return (s.names || !o.names) && (s.objects || !o.objects) && (s.closes || !o.closes)
+	return (s.names || !o.names) && (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps)
 }
 
 //nolint:gochecknoglobals // they are built once
-var calls = sync.OnceValue(func() []call { return slices.Concat(fileCalls(), signalCalls(), objectCalls(), debuggerCalls()) })
+var calls = sync.OnceValue(func() []call {
+	return slices.Concat(fileCalls(), signalCalls(), objectCalls(), debuggerCalls(), limitCalls())
+})
 
 // filter stops at the scope's calls, and tells the tracer the index of each.
 func (s scope) filter() *unix.SockFprog {

@@ -123,6 +123,9 @@ func uses(args ...int) func(*tracer, *thread, int64) {
 }
 
 func (t *tracer) used(th *thread, result int64, args ...int) {
+	if result == -int64(unix.EFBIG) {
+		t.tooLarge(th)
+	}
 	if !mayBeFault(result) {
 		return
 	}
@@ -198,6 +201,9 @@ func moves(from, to place) func(*tracer, *thread, int64) {
 
 // named follows a call that was given a name. kind is its record if it has succeeded.
 func (t *tracer) named(th *thread, kind kind, p place, result int64) {
+	if result == -int64(unix.EMFILE) {
+		t.refused(th, unix.RLIMIT_NOFILE, "open files (ulimit -n)")
+	}
 	if t.ledger == nil && !mayBeFault(result) {
 		return
 	}

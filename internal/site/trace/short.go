@@ -88,6 +88,7 @@ func writing(names string, list buffers, when ...seccomp.Test) call {
 			}
 			if address := list.after(th, uint64(result)); address != 0 && th.blocks(th.int(0)) {
 				th.remainder = &remainder{fd: th.int(0), address: address}
+				t.wroteShort(th)
 			}
 		},
 	}

@@ -40,6 +40,13 @@ type process struct {
 	id       int
 	nested   bool // it has a namespace of process ids of the program's making
 	expected set  // the program has sent it these, and they have yet to arrive
+
+	namespace string
+	ids       []string // if it is nested: see idsOf
+	maker     int      // the thread that has forked it, if that is known
+	diesWith  []int    // the threads at whose end it has asked to be killed
+	outOfCPU  bool     // it has died at a limit that the program has set
+	cramped   string   // a limit of the site's that it has met
 }
 
 func newSignals() signals {
@@ -55,6 +62,9 @@ func (t *tracer) newProcess(id int) *process {
 	if id != t.first {
 		namespace, err := os.Readlink("/proc/" + strconv.Itoa(id) + "/ns/pid")
 		p.nested = err == nil && namespace != t.namespace()
+		if p.nested {
+			p.namespace, p.ids = namespace, idsOf(id)
+		}
 	}
 	t.members[id/64] |= 1 << (id % 64)
 	for _, signal := range t.sending {
@@ -89,20 +99,20 @@ func (t *tracer) processOf(id int) *process {
 }
 
 func signalCalls() []call {
-	sends := func(names string, signalArg uint32, target func(*thread) int) call {
+	sends := func(names string, signalArg uint32, target func(*tracer, *thread) int) call {
 		return call{
 			names: strings.Fields(names),
 			// Go's programs send SIGURG all the time, and gdb's child stops itself once it has been lent.
 			when: []seccomp.Test{seccomp.Not(seccomp.Is(signalArg, uint32(unix.SIGURG))), seccomp.Not(seccomp.Is(signalArg, uint32(unix.SIGSTOP)))},
 			enter: func(t *tracer, th *thread) bool {
-				return t.sends(th, target(th), syscall.Signal(th.int(int(signalArg))))
+				return t.sends(th, target(t, th), syscall.Signal(th.int(int(signalArg))))
 			},
 			leave: func(t *tracer, th *thread, _ int64) { delete(t.sending, th.id) },
 		}
 	}
-	byID := func(th *thread) int { return th.int(0) }
-	byFile := func(th *thread) int {
-		if id := numberIn(th.id, "fdinfo/"+strconv.Itoa(th.int(0)), "Pid"); id > 0 && th.args[3] == 0 {
+	byID := func(_ *tracer, th *thread) int { return th.int(0) }
+	byFile := func(t *tracer, th *thread) int {
+		if id := numberIn(th.id, "fdinfo/"+strconv.Itoa(th.int(0)), "Pid"); id > 0 && th.args[3] == 0 && !t.processOf(th.id).nested {
 			return id
 		}
 		return -1
@@ -126,9 +136,18 @@ func (t *tracer) sends(th *thread, target int, signal syscall.Signal) bool {
 	if signal == 0 {
 		return false
 	}
-	nested := t.processOf(th.id).nested // its ids mean nothing here
+	depth := len(t.processOf(th.id).ids)
+	nested := depth > 0 // its ids mean nothing here
 	if target > 0 && !nested {
 		t.processOf(target).expected |= bit(signal)
+		return false
+	}
+	if target > 0 {
+		for id := range t.threads {
+			if ids := idsOf(id); len(ids) >= depth && ids[depth-1] == strconv.Itoa(target) {
+				t.processOf(id).expected |= bit(signal)
+			}
+		}
 		return false
 	}
 	if target == 0 {
@@ -145,18 +164,6 @@ func (t *tracer) sends(th *thread, target int, signal syscall.Signal) bool {
 	}
 	t.sending[th.id] = bit(signal)
 	return true
-}
-
-func (t *tracer) diesWithParent(th *thread) bool {
-	t.processOf(th.id).expected |= bit(unix.SIGKILL)
-	return false
-}
-
-// killed follows a death by SIGKILL. The kernel sends that to all in a namespace whose first process has ended.
-func (t *tracer) killed(p *process) {
-	if p.expected&bit(unix.SIGKILL) == 0 && !p.nested && !t.limitsCPU {
-		t.struck(unix.SIGKILL)
-	}
 }
 
 func (t *tracer) struck(signal syscall.Signal) {
@@ -207,7 +214,7 @@ func isHarmless(signal syscall.Signal) bool {
 func (t *tracer) isForeign(p *process, a arrival) bool {
 	switch {
 	case a.code == byKernel && a.signal == unix.SIGXCPU:
-		return !t.limitsCPU
+		return !t.hasOwnSoftCPU(p)
 	case a.code != byKill && a.code != byQueue && a.code != byTkill:
 		return false
 	case a.sender == 0:
@@ -248,6 +255,12 @@ func (t *tracer) admits(th *thread, signal syscall.Signal) bool {
 	}
 	if signal == unix.SIGBUS && info.code == badPage {
 		t.faulted(th, info.detail)
+	}
+	if signal == unix.SIGXFSZ {
+		t.tooLarge(th)
+	}
+	if signal == unix.SIGPIPE { // which a tracer sees though it is ignored
+		t.tellImpatience()
 	}
 	admitted := t.arrives(th, info.arrival(), false)
 	if admitted {

@@ -64,8 +64,12 @@ const (
 	Untraceable
 	// Lent says that the program has crashed, and has had a debugger look at it. It runs on, but is no longer seen in full.
 	Lent
-	// Events is how many kinds there are.
+	// Cramped says that a process has failed after it met a limit of the site's.
+	Cramped
+	// Events is how many kinds there are that may speak against a run.
 	Events
+	// Impatient says that a process has lost its reader or been ended by a signal, as when the program has a deadline. It is told each time.
+	Impatient = Events
 )
 
 // ErrRefused says that the machine does not let a program be traced. None of it has run.
@@ -106,7 +110,7 @@ func Start(p Program, opts *Options) (*Run, error) {
 	r := &Run{Ended: make(chan struct{}), Continued: make(chan struct{}, 1), Reaped: make(chan struct{}, 1), before: childrensCPU()}
 	launch := func(s *script) (int, error) { return spawn(asChild, s.steps[0]) }
 	if opts != nil {
-		r.tracer = newTracer(*opts, p.Dir)
+		r.tracer = newTracer(*opts, p)
 		launch = r.tracer.scope.launch
 	}
 	dir, err := unix.Open(p.Dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
@@ -195,10 +199,7 @@ func (r *Run) changes(found []change) []change {
 	for ; ; flags |= unix.WNOHANG {
 		var status unix.WaitStatus
 		var usage unix.Rusage
-		thread, err := unix.Wait4(-1, &status, flags, &usage)
-		for errors.Is(err, unix.EINTR) {
-			thread, err = unix.Wait4(-1, &status, flags, &usage)
-		}
+		thread := r.tracer.wait(flags, &status, &usage)
 		if thread <= 0 {
 			return found
 		}
@@ -299,6 +300,9 @@ type tracer struct {
 	doomed  atomic.Bool
 	ledger  *ledger
 	objects objects
+
+	inherited map[int]unix.Rlimit
+	impatient time.Time // when that was last told
 	signals
 	debugging
 }
@@ -315,9 +319,9 @@ type thread struct {
 	finishing *finishing
 }
 
-func newTracer(opts Options, dir string) *tracer {
-	t := &tracer{Options: opts, dir: dir, threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
-	t.scope = scope{names: opts.Ledger != nil, objects: opts.Shared, closes: !isLocal(dir)}
+func newTracer(opts Options, p Program) *tracer {
+	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
+	t.scope = scope{names: opts.Ledger != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA)}
 	if opts.Ledger != nil {
 		t.ledger = &ledger{w: opts.Ledger, written: map[string]bool{}}
 	}
@@ -355,6 +359,14 @@ func (t *tracer) tell(e Event, format string, args ...any) {
 	if !t.told[e] && !t.doomed.Load() {
 		t.told[e] = true
 		t.Tell(e, fmt.Sprintf(format, args...))
+	}
+}
+
+// tellImpatience leaves out what comes in quick succession, which would crowd out other events.
+func (t *tracer) tellImpatience() {
+	if time.Since(t.impatient) > 10*time.Millisecond && !t.doomed.Load() {
+		t.impatient = time.Now()
+		t.Tell(Impatient, "")
 	}
 }
 
@@ -407,7 +419,9 @@ func (t *tracer) stopped(id int, status unix.WaitStatus) {
 func (t *tracer) forked(parent *thread) {
 	var child uint64
 	if fetch(unix.PTRACE_GETEVENTMSG, parent.id, 0, &child) == nil {
-		t.meet(int(child))
+		if p := t.meet(int(child)).process; p != nil {
+			p.maker = parent.id
+		}
 	}
 }
 
@@ -424,8 +438,8 @@ func (t *tracer) replaced(th *thread) {
 }
 
 func (t *tracer) gone(id int, status unix.WaitStatus) {
-	if th := t.threads[id]; th != nil && th.process != nil && status.Signaled() && status.Signal() == unix.SIGKILL {
-		t.killed(th.process)
+	if th := t.threads[id]; th != nil && th.process != nil {
+		t.ended(th.process, status)
 	}
 	if th := t.threads[id]; th != nil && th.remainder != nil && !th.remainder.doubtful && status.Exited() {
 		t.droppedRemainder()
@@ -434,6 +448,18 @@ func (t *tracer) gone(id int, status unix.WaitStatus) {
 	delete(t.sending, id)
 	delete(t.crashed, id)
 	t.release(id)
+}
+
+func (t *tracer) ended(p *process, status unix.WaitStatus) {
+	if status.Signal() == unix.SIGKILL {
+		t.killed(p)
+	}
+	if status.Signaled() {
+		t.tellImpatience()
+	}
+	if status != 0 && p.cramped != "" {
+		t.tell(Cramped, "%s", p.cramped)
+	}
 }
 
 // abandon kills a program that cannot be traced.

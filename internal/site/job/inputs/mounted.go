@@ -23,7 +23,7 @@ func (in *mounted) Name(i int) string { return in.name(i) }
 
 func (in *mounted) folder(i int) string { return filepath.Base(filepath.Dir(in.path(i))) }
 
-func (in *mounted) Await(_ context.Context, box *sandbox.Sandbox, step int) (err error) {
+func (in *mounted) Await(ctx context.Context, box *sandbox.Sandbox, step int) (err error) {
 	in.box = box
 	in.mount, err = sandbox.ServeFuse(box, func(device *os.File) (*stream.Mount, error) { return stream.NewMount(device, box.Pending) })
 	if err != nil {
@@ -35,7 +35,7 @@ func (in *mounted) Await(_ context.Context, box *sandbox.Sandbox, step int) (err
 		in.mount.Show(in.folder(in.to), in.session, in.to)
 	}
 	in.session.Expect(from, to)
-	return nil
+	return in.streamed.Await(ctx, box, step)
 }
 
 func (in *mounted) hideUpTo(end int) {

@@ -9,6 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/job/fault"
+	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
@@ -66,6 +67,11 @@ func (r *reads) tell(told func(error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.told = told
+}
+
+func (in *streamed) Await(_ context.Context, box *sandbox.Sandbox, _ int) error {
+	in.session.Impatience = box.Impatience
+	return nil
 }
 
 func (in *streamed) Name(i int) string { return in.session.URL(i) }

@@ -1,0 +1,63 @@
+package job
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+)
+
+// underLimit runs the test again in a process that has a limit, given as to ulimit, and reports whether this is that process.
+func underLimit(t *testing.T, limit string) bool {
+	const inside = "TESS_TEST_UNDER_LIMIT"
+	if os.Getenv(inside) != "" {
+		return true
+	}
+	t.Parallel()
+	again := exec.CommandContext(t.Context(), "sh", "-c", "ulimit "+limit+` && exec "$@"`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
+	again.Env = append(os.Environ(), inside+"=1")
+	if out, err := again.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+	return false
+}
+
+func TestASitesLimitOnFilesSpoilsARun(t *testing.T) {
+	if !underLimit(t, "-f 2048") {
+		return
+	}
+	m := newTracingMachine(t)
+	for _, script := range []string{"yes >big", "trap '' XFSZ; yes >big", "truncate -s 5M big"} {
+		m.run(shell(script+"; rm big")).ends(machineAtFault, "(ulimit -f)")
+	}
+	m.run(shell("ulimit -f 8; yes >big; rm big")).gives(map[string]string{})
+}
+
+func TestASitesLimitOnFilesSpoilsAnUntracedRun(t *testing.T) {
+	if !underLimit(t, "-f 2048") {
+		return
+	}
+	m := newMachine(t, untraced)
+	m.run(shell("yes >big; true")).ends(machineAtFault, "(ulimit -f)")
+	m.run(shell("echo >small")).gives(map[string]string{"small": "\n"})
+}
+
+func TestASitesLimitOnMemorySpoilsARunThatHidesAFailure(t *testing.T) {
+	if !underLimit(t, "-v 50000000") {
+		return
+	}
+	m := newTracingMachine(t)
+	const greedy = "dd if=/dev/zero of=/dev/null count=1 iflag=count_bytes bs=60G"
+	m.run(shell(greedy+" | wc")).ends(machineAtFault, "(ulimit -v)")
+	m.run(shell(greedy)).ends(failed, "exited with code 1")
+	m.run(shell("ulimit -v 1000000; " + greedy + " | wc")).gives(map[string]string{})
+}
+
+func TestASitesLimitOnOpenFilesSpoilsARunThatHidesAFailure(t *testing.T) {
+	if !underLimit(t, "-n 200") {
+		return
+	}
+	m := newTracingMachine(t)
+	const greedy = "paste $(yes /dev/null | head -300) | wc"
+	m.run(shell(greedy)).ends(machineAtFault, "200 open files")
+	m.run(shell("ulimit -n 100; " + greedy)).gives(map[string]string{})
+}
