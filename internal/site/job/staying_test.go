@@ -26,7 +26,7 @@ func TestEachStepOfAProgramThatStaysUpAddsToTheSentFile(t *testing.T) {
 
 func TestWhatAProgramThatStaysUpPrintsThroughAPipeIsKept(t *testing.T) {
 	m := newMachine(t)
-	for _, script := range []string{"{ %s; } 2>&1 | grep -v started", `{ exec 5<"$TESS_STEP"; %s; } | sort | grep -v started`} {
+	for _, script := range []string{"{ %s; } 2>&1 | grep -v started", `{ exec 5<"$TESS_STEP"; %s; } | sort | grep -v started`, "{ %s; } | { grep -v started /dev/fd/7 7<&0 </dev/null; }"} {
 		b := staying(m, `cat "$input"; echo | tee out`)
 		b.Program.Command[2] = fmt.Sprintf(script, b.Program.Command[2])
 		m.run(b).gives(map[string]string{"out": "\n\n", "stdout": "A\nB\n"})
@@ -34,5 +34,7 @@ func TestWhatAProgramThatStaysUpPrintsThroughAPipeIsKept(t *testing.T) {
 	b := staying(m, "")
 	b.Program.Command[2] = `while echo >"$TESS_ASK"; do read -r step <"$TESS_STEP"; echo >out; done | cat`
 	m.run(b).ends(failed, "prints through a pipe")
+	b.Program.Command[2] = `sleep 600 | cat & while echo >"$TESS_ASK" && step=$(head -1 "$TESS_STEP"); do n=$((n+1)); echo $n >out; done`
+	m.run(b).gives(map[string]string{"out": "1\n2\n"})
 	m.run(staying(m, `echo $n | cat | cat >out`)).gives(map[string]string{"out": "1\n2\n"})
 }

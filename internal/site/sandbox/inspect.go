@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -38,18 +37,16 @@ func (c *Sandbox) Writing() []fs.FileInfo {
 	})
 }
 
-// Filters lists the pipes that one of the running program's processes prints to, and that another has for its standard input.
-// It may be called during Run.
-func (c *Sandbox) Filters() []string {
-	var read, printed []string
+// Descriptors says for each of the running program's processes what it has open, by number. It may be called during Run.
+func (c *Sandbox) Descriptors() (processes []map[int]string) {
 	for _, pid := range below(c.supervisor.Pid) {
-		for fd, list := range []*[]string{&read, &printed, &printed} {
-			if file, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, fd)); strings.HasPrefix(file, "pipe:") {
-				*list = append(*list, file)
-			}
+		dir, open := fmt.Sprintf("/proc/%d/fd/", pid), map[int]string{}
+		for _, fd := range slices.Backward(slices.Sorted(slices.Values(numbered(dir)))) { // so none is missed that a shell is putting back
+			open[fd], _ = os.Readlink(dir + strconv.Itoa(fd)) // it may have been closed
 		}
+		processes = append(processes, open)
 	}
-	return slices.DeleteFunc(read, func(pipe string) bool { return !slices.Contains(printed, pipe) })
+	return processes
 }
 
 // statFields returns what follows the name in a process's stat, or nothing if it has gone.

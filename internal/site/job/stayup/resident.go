@@ -43,6 +43,7 @@ type Resident struct {
 	result  sandbox.Result
 	err     error
 	waiting bool          // it has asked, and has had no answer
+	served  bool          // it has been given a step
 	cpu     time.Duration // that earlier steps were charged
 }
 
@@ -165,7 +166,7 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		return result, fault.Blame("the program does not ask for each step's %s (--stay-up): use this release's tess.steps() or tess_steps.h, or write $TESS_VALUES to $TESS_ASK", r.values)
 	}
 	if given {
-		filters := r.Box.Filters()
+		pipes := r.firstPipes()
 		stop := context.AfterFunc(ctx, r.kill)
 		_, err := r.steps.WriteString(step + "\n")
 		if stop(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -173,7 +174,7 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		}
 		given = err == nil
 		r.waiting = r.await(ctx, cmd.Steering)
-		if given = given && r.taken(); given && r.waiting && r.stillHas(filters) {
+		if given = given && r.taken(); given && r.waiting && r.printsTo(ctx, pipes) {
 			if err := r.dismiss(ctx, cmd.Steering); err != nil {
 				return result, err
 			}
@@ -193,28 +194,6 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		return result, fault.Blame("the program asked for another step before it had read the last (--stay-up)")
 	}
 	return result, ErrLeft
-}
-
-func (r *Resident) stillHas(filters []string) bool {
-	return len(filters) > 0 && slices.ContainsFunc(r.Box.Filters(), func(pipe string) bool { return slices.Contains(filters, pipe) })
-}
-
-// dismiss tells a program that waits that there are no more steps, and returns at its end. It is for one that prints
-// through a pipe, since a filter such as grep keeps what it has read until then.
-func (r *Resident) dismiss(ctx context.Context, steering <-chan sandbox.Steer) error {
-	r.steps.Close()
-	go func() {
-		// A program that opens the pipe only now waits for a writer, and finds the end once that has gone.
-		for ; r.Up(); time.Sleep(time.Millisecond) {
-			if fd, err := unix.Open(r.steps.Name(), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0); err == nil {
-				_ = unix.Close(fd)
-			}
-		}
-	}()
-	if r.waiting = r.await(ctx, steering); r.waiting {
-		return fault.Blame("the program prints through a pipe, which holds its output back, and does not end with $TESS_STEP: take the pipe out, or leave --stay-up out")
-	}
-	return nil
 }
 
 // taken reports whether the program has read all that it was told.
