@@ -62,7 +62,11 @@ func TestOverlappingColumnsLeaveTheOriginOnce(t *testing.T) {
 		return func() {
 			g.Run("wait", task)
 			g.Run("get", task, task)
+			jobs := must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: must(strconv.ParseUint(task, 10, 64))})).GetJobs()
 			for k := range files {
+				if usage := jobs[k].GetAttempts()[0].GetUsage(); usage.GetReadBytes() == 0 || usage.GetMissedBytes() > 0 {
+					t.Errorf("job %d of columns %s read what its caches had yet to fetch: %v", k, columns, usage)
+				}
 				if got := string(must(os.ReadFile(filepath.Join(g.Work, task, fmt.Sprint(k), "stdout")))); got != want[k] {
 					t.Errorf("job %d of columns %s printed %q, want %q", k, columns, got, want[k])
 				}
@@ -99,10 +103,11 @@ func TestOverlappingColumnsLeaveTheOriginOnce(t *testing.T) {
 	first()
 	second()
 	expect("the origin sent", "origin_sent", origin)
+	// A new leader may order a file from its owner's neighbour, which the owner then counts as a reader.
+	expect("the first region staged", "cache_staged", "r0-cache-0", "r0-cache-1")
 	depose()
 	submit("a,e,h")()
 	expect("with a new leader, the origin has sent", "origin_sent", origin)
-	expect("the first region staged", "cache_staged", "r0-cache-0", "r0-cache-1")
 
 	g.Kill(origin)
 	leave(pilots[0])

@@ -41,6 +41,7 @@ type cache struct {
 	complete     bool // its snapshot has arrived in full
 	down         bool // it must start again with a snapshot
 	prompted     bool // it has been asked to tell
+	unlisted     bool // it is down because the directory lacked it, as it may lack one that has just joined
 	heard        float64
 	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
@@ -179,6 +180,11 @@ func (cs *caches) sweep() {
 		gone := cs.dir.Node(name) == nil
 		if !c.down && (gone || cs.now > max(c.heard+cacheLeases*cs.lease(), cs.graceUntil)) {
 			cs.drop(c)
+			c.unlisted = gone
+		}
+		if c.unlisted && !gone && c.waiting != nil { // being idle, it would not tell again for a sixth of a lease
+			c.waiting <- &api.OrdersResponse{TellNow: true}
+			c.waiting, c.unlisted = nil, false
 		}
 	}
 }

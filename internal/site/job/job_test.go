@@ -144,7 +144,7 @@ func TestLimits(t *testing.T) {
 	b := shell("sleep 600")
 	b.Needs.TimeS = 0.1
 	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_TIME, "--time")
-	b = shell(`x=$(head -c 30000000 /dev/zero | tr '\0' x); sleep 600`)
+	b = shell(`x=x; for i in $(seq 25); do x=$x$x; done; sleep 600`)
 	b.Needs.Resources.MemoryBytes = 10 << 20
 	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_MEMORY, "--memory")
 	b = shell("head -c 3000000 /dev/urandom > $TMPDIR/big; sleep 600")
