@@ -19,6 +19,8 @@ const (
 	mostLostSaves = 6
 	// BarrenRuns is after how many restarts at a first live save the program's start is timed.
 	BarrenRuns = 2
+	// exitsPerTiming is after how many saves that of a program which exits to save is timed again. The first time comes sooner if it answers late.
+	exitsPerTiming = 8
 )
 
 // Job is what an attempt knows of its program's saves, over all its runs.
@@ -32,6 +34,13 @@ type Job struct {
 	Startup   time.Duration // of each run, which is not work that a save could keep; zero until a restart has shown it
 	Barren    int           // runs that had to start again at their first live save
 	shortened time.Duration // the interval between saves, while lost ones keep it below Every
+
+	// Of a program that exits to save:
+	ended   *Run          // the last
+	exits   int           // saves since its start was timed
+	lastRun time.Duration // from start to exit
+	answer  time.Duration // the part of that after the signal
+	timed   time.Duration // from start to exit of the run that was signalled at once
 }
 
 // TimesStart reports whether the next run is only for timing. The caller counts it as Barren.
@@ -39,7 +48,27 @@ type Job struct {
 // A --save-signal program whose saves are slow to send starts again after each. Its start must then not count towards its
 // interval, or it would get nowhere. A late first answer shows how long the start is. If there is none, one run is
 // signalled at once, only to time the answer. Nothing of that run is kept: it may not have read its state yet.
-func (j *Job) TimesStart() bool { return j.Barren == BarrenRuns && j.Startup == 0 }
+//
+// A program that exits to save always starts again, and may leave a new state though it has done nothing else. So it is timed now and then.
+func (j *Job) TimesStart() bool {
+	return j.Barren == BarrenRuns && j.Startup == 0 && j.Live || j.exits >= exitsPerTiming
+}
+
+// noteExit follows a run that was asked to save and exit. The time to save is no part of the start, and a start counts only
+// if it takes half of the interval, since an error in it is work that a reclaim could cost.
+func (j *Job) noteExit(r *Run) {
+	if r.timing {
+		j.timed = r.worked
+	} else {
+		j.exits, j.lastRun, j.answer = j.exits+1, r.worked, r.afterSignal
+		if j.Barren == 0 && r.late(r.afterSignal) {
+			j.exits += exitsPerTiming / BarrenRuns
+		}
+	}
+	if j.Startup = j.timed - j.answer; j.Startup < j.Every/2 {
+		j.Startup = 0
+	}
+}
 
 // A Series is the runs that take a program which saves through one step.
 type Series struct {
@@ -58,6 +87,9 @@ func (s *Series) Interval() time.Duration { return cmp.Or(s.job.shortened, s.int
 
 // Saved follows a run that has saved.
 func (s *Series) Saved() {
+	if r := s.job.ended; r != nil && r.terminated && r.listened && !s.job.Live {
+		s.job.noteExit(r)
+	}
 	s.unsaved, s.interval, s.wasted, s.lost = 0, s.job.Every, 0, 0
 	s.lengthen(s.job.shortened / 4)
 }

@@ -62,6 +62,7 @@ type Run struct {
 	afterSignal time.Duration // since SIGTERM
 	lateAnswer  time.Duration // until its first live save, if that came long after the signal
 	terminated  bool
+	listened    bool          // it has been seen to catch its signal
 	signalled   bool          // it has been asked to save
 	awaiting    bool          // the last live save asked for has not come
 	lastChance  time.Duration // the position up to which it may answer a notice; zero before one
@@ -72,6 +73,9 @@ type Run struct {
 func (j *Job) Start(interval, position, stalled time.Duration, f Facts) *Run {
 	r := &Run{job: j, timing: interval > 0 && j.TimesStart(), saved: position}
 	r.budget = budget{interval: interval, at: position - j.Startup, asked: position, advanced: f.Now, stalled: stalled, until: f.Due}
+	if r.timing {
+		j.exits = 0
+	}
 	if interval > 0 {
 		r.until, r.margin = f.Now, j.Machine.margin(0, interval, f.Now)
 		r.grant(f.Stored, false)
@@ -143,6 +147,8 @@ func (r *Run) Steer(f Facts) (Order, error) {
 		news := !f.Due.Equal(r.until)
 		r.until = f.Due
 		return r.tell(f, news, Nothing)
+	case r.timing && !r.job.Live:
+		return r.timeExit(f)
 	case r.timing:
 		return r.timeStart(f)
 	}
@@ -165,7 +171,7 @@ func (r *Run) keepPace(f Facts) (Order, error) {
 	case !r.signalled && r.worked < r.job.StartTime && !f.Listens(): // it may still be spared a signal that would kill it
 		r.at = r.asked // it has done nothing that a restart would not do again
 	case !r.job.Live:
-		r.until = time.Time{}
+		r.until, r.listened = time.Time{}, f.Listens()
 		return r.tell(f, true, r.terminate())
 	default:
 		ask, r.asked, r.signalled, r.awaiting = SaveAndGoOn, r.at, true, true
@@ -223,6 +229,19 @@ func (r *Run) timeStart(f Facts) (Order, error) {
 	return o, ErrStopped
 }
 
+// timeExit is timeStart for a program that exits to save. One that takes longer than its last whole run has missed the signal.
+func (r *Run) timeExit(f Facts) (Order, error) {
+	if f.Notice || r.worked > r.job.lastRun+r.job.lastRun/2 {
+		r.listened = false
+		return Order{}, ErrStopped
+	}
+	ask := Nothing
+	if r.listened = r.listened || f.Listens(); r.listened {
+		ask = r.terminate()
+	}
+	return r.tell(f, r.allow(r.at+r.interval), ask)
+}
+
 // tell makes the order for a request, or for news of r.until. A program that has been stopped for long must not go on.
 func (r *Run) tell(f Facts, news bool, ask Request) (Order, error) {
 	if !news && ask == Nothing {
@@ -250,6 +269,9 @@ type Summary struct {
 
 // End sums the run up.
 func (r *Run) End() Summary {
+	if r.job.ended = r; r.timing && r.listened {
+		r.job.noteExit(r)
+	}
 	reached := r.at
 	if r.terminated {
 		reached = r.asked

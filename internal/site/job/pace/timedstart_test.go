@@ -48,3 +48,36 @@ func TestAStartThatIsJustUnderAnIntervalIsTimedByTheThirdRun(t *testing.T) {
 		}
 	}
 }
+
+// workOfEachRun plays a program that catches SIGTERM at once, but exits only once it has started and then written its state.
+func workOfEachRun(startup, writing int) (work []int) {
+	job := &Job{Every: 160 * time.Second, StartTime: time.Hour, Machine: &Lateness{}}
+	facts, series := Facts{Now: time.Unix(1000, 0), Listens: func() bool { return true }}, job.Begin()
+	for len(work) < 3*exitsPerTiming {
+		run, asked := job.Start(job.Every, facts.Stored, 0, facts), 0
+		for second := 1; asked == 0 || second <= max(asked, startup)+writing; second++ {
+			facts.Now = facts.Now.Add(time.Second)
+			run.Woke(facts.Now, facts.Now, time.Second, 0)
+			if order, _ := run.Steer(facts); order.Request == SaveAndExit {
+				asked = second
+			}
+		}
+		if end := run.End(); run.Timing() {
+			job.Barren++
+		} else {
+			series.Saved()
+			facts.Stored, work = end.Position, append(work, max(asked-startup, 0))
+		}
+	}
+	return work
+}
+
+func TestAProgramThatExitsToSaveGetsAnIntervalOfWorkAndNoMore(t *testing.T) {
+	for _, startup := range []int{0, 100, 150, 160, 200, 500} {
+		for _, writing := range []int{1, 100} {
+			if work := workOfEachRun(startup, writing); slices.Max(work) > 160 || slices.Min(work[exitsPerTiming:]) < 140 {
+				t.Errorf("with %d s to start and %d s to save, its runs worked for %v", startup, writing, work)
+			}
+		}
+	}
+}
