@@ -55,6 +55,7 @@ type saved struct {
 	size     int64
 	reserved int64 // from the room: its size, unless it was found on disk with no room for it
 	at       time.Time
+	finished bool // see Client.Finished
 	unproved bool // it was found on disk, and has not been read through since
 	in       *list.List
 	place    *list.Element
@@ -79,7 +80,7 @@ type saveDir struct {
 	trash   map[*disk][]saved // for unlock to delete
 	jobs    map[job][]*saved  // in attempt order
 	last    list.List         // each job's best save, oldest first
-	handed  list.List         // but for those that the stores have
+	handed  list.List         // but for those that the stores have, or whose jobs have finished
 	outdone list.List         // the others, which are only to fall back on
 	wanted  int64             // room for want of which saves were refused
 	used    int64             // with the saves that are still arriving
@@ -127,7 +128,7 @@ func (v *saveDir) scanFolder(in folder, began time.Time) error {
 			}
 			continue
 		}
-		s.size, s.at, s.unproved = info.Size(), info.ModTime(), true
+		s.size, s.at, s.unproved, s.finished = info.Size(), info.ModTime(), true, info.Mode().Perm() == finishedMode
 		found = append(found, s)
 	}
 	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
@@ -303,7 +304,9 @@ func (v *saveDir) add(s *saved) {
 			loser = s
 		}
 	}
-	s.moveTo(&v.last)
+	if s.moveTo(&v.last); s.finished {
+		s.moveTo(&v.handed)
+	}
 	v.jobs[s.job] = slices.Insert(all, i, s)
 	if loser != nil {
 		v.remove(loser)

@@ -65,6 +65,7 @@ func newService(n *node.Node, role api.Role, dir string, limit int64, room Room,
 	s.handle("GET "+versionRoute, s.load)
 	s.handle("POST "+jobRoute, s.standIn)
 	s.handle("DELETE "+jobRoute, s.discard)
+	s.handle("PATCH "+jobRoute, s.finish)
 	s.handle("POST "+versionRoute, s.compare)
 	s.handle("PUT "+versionRoute, s.save)
 	s.serveParts()

@@ -78,6 +78,13 @@ func (p *Pilot) park(ctx context.Context, b *api.Binding, result *storeclient.Le
 	return nil
 }
 
+// yieldSaves is for a job whose output is safe while no leader can say that it has committed.
+func (p *Pilot) yieldSaves(ctx context.Context, b *api.Binding, report *api.Report) {
+	if report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && report.GetUsage().GetSaves() > 0 && p.health.mayPark.Load() {
+		p.checkpoints.Finished(ctx, b)
+	}
+}
+
 func (p *Pilot) storesAway(ctx context.Context) bool {
 	p.health.mu.Lock()
 	known := p.health.noStores

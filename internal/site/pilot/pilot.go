@@ -90,6 +90,7 @@ type Pilot struct {
 	notice  *notice
 	alarm   func(time.Duration, func()) *time.Timer
 	health  health
+	offers  offers
 
 	uplink      *uplink
 	runner      *job.Runner

@@ -70,6 +70,7 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 			}
 			s.enter(api.Held_PHASE_UPLOADING)
 			l.store(ctx, b, report, letter)
+			l.yieldSaves(ctx, b, report)
 		}
 		if ctx.Err() != nil {
 			return
