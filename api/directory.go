@@ -129,6 +129,7 @@ func (c *Claims) User() string {
 // a user's token that lasts for ever and does not say whether it is a person's or a robot's, which no release issues.
 func (d *Directory) Refuses(c *Claims) bool {
 	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) ||
+		c.GetLentTo() != "" && slices.Contains(d.GetRevoked(), c.GetLentTo()) ||
 		c.User() != "" && slices.Contains(d.GetBanned(), c.User()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
 		c.GetHolder() == Claims_HOLDER_LOGIN && slices.Contains(d.GetRobots(), c.GetName())

@@ -88,7 +88,11 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	// Any output may have to be parked on the caches.
 	binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
-		binding.Resume = b.resumes(id, piece.Earlier, final)
+		earlier := piece.Earlier
+		if job.WasOfferedRevoked(b.directory.GetRevoked()) { // a handout's saves may hold it
+			earlier = slices.DeleteFunc(slices.Clone(earlier), (*queue.Run).Handout)
+		}
+		binding.Resume = b.resumes(id, earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
 		for _, r := range binding.Resume {
 			if floor, first := v.Progress.GetAttemptFloor(), piece.Earlier[0]; first.Handout() {
@@ -198,6 +202,7 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (resumes []*api.Resume) {
 	var savedMs int64
+	var racer *api.Resume    // that has saved
 	var beside []*api.Resume // handouts that were not known to be ahead. The pilot looks at their saves too, and takes the furthest.
 	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
@@ -209,6 +214,14 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
 		r.Handout = a.GetId().GetHandout()
+		if run.Racer() {
+			racer = r
+		} else if racer != nil { // the slower machine's longer time is not more work
+			r.SavedS = min(r.GetSavedS(), racer.GetSavedS())
+			if run.Handout() && racer.GetSerial() > 0 {
+				continue
+			}
+		}
 		if !named[a.GetRegion()] || slices.ContainsFunc(earlier, (*queue.Run).Handout) {
 			r.Caches, named[a.GetRegion()] = b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion()), true
 		}

@@ -19,6 +19,7 @@ type backlog struct {
 	sites   *sites
 	spans   *spans
 	opening func() // is called before a task is opened
+	opened  func(task uint64)
 
 	tasks    map[uint64]*queue.Task        // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool    // by task: files that no origin has, and that its jobs go on without
@@ -70,7 +71,10 @@ func (b *backlog) open(t *queue.Task) {
 		return
 	}
 	b.opening()
-	b.about(t.ID, func() { b.describe(t) })
+	b.about(t.ID, func() {
+		b.describe(t)
+		b.opened(t.ID)
+	})
 }
 
 func (b *backlog) describe(t *queue.Task) {

@@ -10,6 +10,7 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/retry"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -117,7 +118,7 @@ func (r *reconciler) propose(b schedule.Binding, raced *attempt) {
 	}
 	run := &queue.Run{Attempt: bound, Incarnation: p.id, Resources: api.NewResources(b.Resources)}
 	if r.Known(queue.Nights) {
-		run.Token, run.Personal = p.session.GetId(), p.session.GetOnlyUser() != ""
+		run.Token, run.Personal = p.session.GetId(), stock.OnlyUser(p.session, p.request) != ""
 	}
 	r.log(&queue.Op{Bind: run}, func(accepted bool) {
 		if accepted || a.logged {

@@ -57,3 +57,14 @@ func (p poisoned) Observe(id schedule.AttemptID, u schedule.Usage) {
 	}
 	p.fleetScheduler.Observe(id, u)
 }
+
+// Expire ends a pilot's lease, if the pilot is known.
+func (s *Service) Expire(ctx context.Context, incarnation uint64) bool {
+	known, _ := ask(ctx, s, func(r *reconciler) bool {
+		if p := r.pilots[incarnation]; p != nil {
+			r.expire(p)
+		}
+		return r.pilots[incarnation] != nil
+	})
+	return known
+}

@@ -28,6 +28,7 @@ type attempt struct {
 	returned   bool      // its job may have gone back to where it failed, because better machines were busy
 	displaced  bool      // it is to save and leave
 	moved      bool      // and that because it would end sooner elsewhere
+	outlasted  bool      // or because the attempt that it raced has gone
 	racesFrom  uint32    // as in api.Attempt
 	rival      *attempt  // that it races, or that races it
 	seen       bool      // its pilot has listed it

@@ -145,6 +145,15 @@ func (r *reconciler) orphanAttempt(a *attempt) {
 	r.offerOrphan(a, r.job(a.id.JobID))
 }
 
+// offerOrphans is for a task that has been read afresh, which finds only the jobs that wait in the log.
+func (r *reconciler) offerOrphans(task uint64) {
+	for id, a := range r.orphans {
+		if id.Task == task {
+			r.offerOrphan(a, r.job(id))
+		}
+	}
+}
+
 func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 	if j != nil && j.State == queue.Running {
 		spec := r.backlog.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))

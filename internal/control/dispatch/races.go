@@ -71,11 +71,15 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// stopDependant is for an attempt that will not finish. A racer makes no saves, so it goes on alone only if it had none to make.
-// Otherwise a reclaim could cost its job more than one, and the job does better to resume from a's last.
+// stopDependant is for an attempt that will not finish. A racer sends no saves as it runs, so it goes on alone only if it had none to make.
+// Otherwise it saves once and leaves, and the job resumes from there as an ordinary attempt.
 func (r races) stopDependant(a *attempt) {
-	racer := a.rival
-	if racer != nil && racer.id.Attempt > a.id.Attempt && (a.task.Checkpoints || racer.racesFrom+1 < min(racer.end, r.steps(racer))) {
+	switch racer := a.rival; {
+	case racer == nil || racer.id.Attempt < a.id.Attempt || !a.task.Checkpoints && racer.racesFrom+1 >= min(racer.end, r.steps(racer)):
+	case racer.usage.GetWallS() > 0:
+		r.displace(racer)
+		racer.outlasted = true
+	default:
 		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, since it makes no saves of its own")
 	}
 }

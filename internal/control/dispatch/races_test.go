@@ -171,3 +171,20 @@ func TestAPilotOfRelease06RunsNoRacer(t *testing.T) {
 	s.expectNoRace(old)
 	s.race()
 }
+
+func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {
+	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
+	fast, b := s.race()
+	req := holding(b)
+	req.Held[0].Usage = &api.Usage{WallS: 0.1, NextStep: 2}
+	fast.sync(req)
+	s.fallSilent()
+	if resp := fast.until("it is told", req, func(r *api.SyncResponse) bool { return len(r.Displace)+len(r.Stop) > 0 }); len(resp.Stop) > 0 {
+		t.Fatal("its work was thrown away")
+	}
+	left := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 1, SaveSerial: 1, NextStep: 2, SavedS: 0.01}}}}
+	next := fast.until("the job is bound again", left, func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
+	if next.Race != nil || len(next.Resume) != 2 || next.Resume[0].Attempt != b.Id.Attempt || next.Resume[1].SavedS > next.Resume[0].SavedS {
+		t.Fatalf("after %v, the binding is %v", s.runs(), next)
+	}
+}

@@ -74,7 +74,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	}
 	r.sites = &sites{generation: g, reenrol: r.reenrol, byName: map[string]*site{}}
 	r.backlog = &backlog{
-		generation: g, sites: r.sites, opening: r.noteIdle, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
+		generation: g, sites: r.sites, opening: r.noteIdle, opened: r.offerOrphans, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		chained: map[uint64]bool{}, holding: map[uint64]bool{}, unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{},
 		doubted: doubts{}, unopened: map[uint64]*queue.Task{},
 	}

@@ -208,7 +208,9 @@ func (r returns) overtake(handout *api.Report) {
 func (r returns) adoption(s *api.Sighting) *queue.Op {
 	if id := attemptID(s.GetReport().GetId()); id.Handout != 0 {
 		if j := r.job(id.JobID); j != nil && cmp.Or(s.GetPilot().GetOnlyUser(), j.Task.Info.GetUser()) == j.Task.Info.GetUser() {
-			return stock.Adoption(r.dir, s, j)
+			op := stock.Adoption(r.dir, s, j)
+			op.Adopt.Begun = r.Known(queue.Mended)
+			return op
 		}
 	}
 	return &queue.Op{}
@@ -220,7 +222,7 @@ func (r returns) adoptFrom(p *pilot) {
 		id := report.GetId()
 		if _, over := p.findOver(id); id.GetHandout() != 0 && r.own(p, id) == nil && !over {
 			r.disenrol(p) // its room is not known until the log has answered
-			r.log(r.adoption(&api.Sighting{Pilot: p.claims(), Incarnation: p.id, Host: p.request.GetMachine().GetHost(), Report: report}), func(bool) { p.fresh = true })
+			r.log(r.adoption(stock.SightingOf(&api.Ask{Pilot: p.claims(), Request: p.request}, report)), func(bool) { p.fresh = true })
 		}
 	}
 	for _, h := range p.request.GetHeld() {

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -77,9 +78,19 @@ func (s stocks) logStock(ctx context.Context, region string, ids []schedule.JobI
 	return err
 }
 
-// signer names what a ticket's capabilities end with: the relay's token, and the signing key.
+// signer names what a ticket's capabilities end with: the relay's token, and the signing key. It also changes with the grid's trust,
+// by which a ticket offers work to reuse.
 func (s stocks) signer(ctx context.Context) string {
-	return fmt.Sprint(auth.Caller(ctx).GetId(), "/", cmp.Or(s.cfg.Node.Directory().GetKeyIds()...))
+	d := s.cfg.Node.Directory()
+	return fmt.Sprintf("%s/%.8x", auth.Caller(ctx).GetId(), sha256.Sum256(fmt.Append(nil, d.GetKeyIds(), d.GetRevoked(), s.mayLend())))
+}
+
+// mayLend reports whether no server is known to be of a release that would refuse a lent capability.
+func (s stocks) mayLend() bool {
+	return !slices.ContainsFunc(s.cfg.Nodes(), func(n *api.NodeState) bool {
+		role := n.GetNode().GetRole()
+		return n.GetStatus().GetVersion() != "" && !n.GetStatus().GetTakesLent() && role != api.Role_ROLE_MATCHMAKER && role != api.Role_ROLE_RELAY
+	})
 }
 
 // eachJob calls fn for those of some jobs whose tasks have not been removed.
@@ -109,7 +120,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 			ids = append(ids, schedule.JobID{Task: some.GetTask(), Job: job})
 		}
 	}
-	region, signer := auth.Caller(ctx).GetRegion(), s.signer(ctx)
+	region, signer, lend := auth.Caller(ctx).GetRegion(), s.signer(ctx), s.mayLend()
 	inStock, err := ask(ctx, s.Service, func(r *reconciler) map[schedule.JobID]schedule.Stocked {
 		all := make(map[schedule.JobID]schedule.Stocked, len(ids))
 		for _, id := range ids {
@@ -137,7 +148,7 @@ func (s stocks) Fetch(ctx context.Context, req *api.Stock) (*api.Tickets, error)
 		}
 		t := &api.Ticket{
 			Id: wireID(stocked.ID), Needs: &api.Needs{TimeS: stocked.Time, Tags: stocked.Tags},
-			MachineDiskBytes: stocked.MachineDisk, Steady: stocked.Steady, Signer: signer,
+			MachineDiskBytes: stocked.MachineDisk, Steady: stocked.Steady, Signer: signer, Lend: lend,
 		}
 		if err := builder.Complete(t); err != nil {
 			return err

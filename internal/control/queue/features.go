@@ -28,7 +28,8 @@ func (q *Queue) Needed() uint32 {
 
 // past07 reports whether release 0.7 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past07() bool {
-	return c.GetVersion() == formatPast07
+	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetAdopt().GetBegun() }) ||
+		c.GetVersion() == formatPast07
 }
 
 // past06 reports whether release 0.6 would misread c or what it leaves. That release stops at such a command.

@@ -129,7 +129,7 @@ func (p *Piece) Progress() (next, cutFrom uint32) {
 		if run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE { // and its part was lost
 			break
 		}
-		if run.Racer() || run.LeftNothing() {
+		if run.Racer() && u.GetSaves() == 0 || run.LeftNothing() {
 			continue
 		}
 		next = max(next, min(u.GetNextStep(), p.End))

@@ -66,6 +66,11 @@ func (r *Run) Handout() bool { return r.GetAttempt().GetId().GetHandout() != 0 }
 // LeftNothing reports whether the attempt is a handout whose job does not go on from its saves.
 func (r *Run) LeftNothing() bool { return r.Handout() && r.GetAttempt().GetOutlived() }
 
+// WasOfferedRevoked reports whether some of the work that the job was planned to reuse was made with one of the tokens.
+func (j *Job) WasOfferedRevoked(revoked []string) bool {
+	return slices.ContainsFunc(j.Plan.GetReusedTokens(), func(token string) bool { return slices.Contains(revoked, token) })
+}
+
 type stocking struct{ *step }
 
 func (s stocking) add(c *AddStock) {
@@ -160,7 +165,7 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 		return api.Cause_CAUSE_OUTRUN, "another attempt committed first"
 	case at.ended():
 		return api.Cause_CAUSE_STOPPED, "its job had ended when the leader heard of it"
-	case at != waiting && at != running:
+	case at != waiting && at != running && (!c.GetBegun() || at != held || !heldByTheGrid(t, h)):
 		return api.Cause_CAUSE_STOPPED, "its job was held when the leader heard of it"
 	case c.GetRefusal() != "":
 		return api.Cause_CAUSE_STOPPED, c.GetRefusal()
@@ -169,11 +174,15 @@ func (s stocking) refusal(c *Adopt, t *task, at phase, h *History, commits bool,
 	case !commits && (len(h.GetPieces()) > 0 || !c.GetFinished() && slices.ContainsFunc(h.GetRuns(), ahead)):
 		return api.Cause_CAUSE_OUTRUN, "another attempt was under way when the leader heard of it"
 	}
-	if reason := books(s).overQuota(t, quota); reason != "" && at == waiting {
+	if reason := books(s).overQuota(t, quota); reason != "" && at == waiting && !c.GetBegun() {
 		s.holdAll(t, reason)
 		return api.Cause_CAUSE_STOPPED, reason
 	}
 	return 0, ""
+}
+
+func heldByTheGrid(t *task, h *History) bool {
+	return t.progress.GetHold() != "" && !ByHand(t.progress.GetHold()) && !ByHand(h.GetReason())
 }
 
 // admit makes a handout its job's only live attempt, and commits it if it has a report. Only one that commits may meet pieces.

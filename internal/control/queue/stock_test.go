@@ -47,3 +47,25 @@ func TestAJobThatAHandoutMayHaveResumedIsNotReused(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAPersonsHoldRefusesAHandoutThatHasBegun(t *testing.T) {
+	m := newMember(t)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ann", 5), Seal: &Seal{}})).ID
+	m.do(&Command{Kind: &Command_AddStock{&AddStock{Region: "r0", Tasks: []*api.StockedJobs{{Task: task, Jobs: []uint32{0, 1, 2, 3}}}}}})
+	const quota = 10
+	commits := func(job uint32) bool {
+		id := api.NewHandout(&api.AttemptID{Task: task, Job: job, Attempt: 1}, 7)
+		m.do(batchCommand(quota, &Op{Adopt: &Adopt{Begun: true, Run: bindOp(id, 1).GetBind(), Report: &api.Report{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 2*quota)}}}))
+		return m.job(task, job).State == Committed
+	}
+	if !commits(0) || !commits(1) {
+		t.Fatal("finished work was refused for the quota")
+	}
+	m.do(batchCommand(quota, bindOp(&api.AttemptID{Task: task, Job: 4, Attempt: 1}, 1)))
+	if m.job(task, 4).State != Held || !commits(2) {
+		t.Fatal("the quota's hold must stop new starts, and nothing else")
+	}
+	if m.do(&Command{Kind: &Command_Control{&Control{Action: Control_ACTION_HOLD, Task: task, By: "ann", Lasting: true}}}); commits(3) {
+		t.Error("a job committed though its owner had held it")
+	}
+}

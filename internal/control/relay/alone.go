@@ -8,6 +8,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/stock"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 )
 
@@ -64,7 +65,7 @@ func (r *relay) hand(p *poll) []*api.Binding {
 	if rank < 0 {
 		return nil
 	}
-	handouts := r.ledger.Hand(r.leases(), p.ask, stock.Post{Keeper: r.keeper, Rank: rank, Of: len(relays), Directory: d, NowMs: time.Now().UnixMilli(), Random: rand.Uint64})
+	handouts := r.ledger.Hand(r.leases(), p.ask, stock.Post{Keeper: r.keeper, Rank: rank, Of: len(relays), Directory: d, NowMs: time.Now().UnixMilli(), Random: rand.Uint64, Lend: auth.Lend})
 	signal(r.changed)
 	r.handed.record(handouts)
 	r.handedOut.Add(float64(len(handouts)))

@@ -18,6 +18,14 @@ func Refusal(d *api.Directory, s *api.Sighting, user string) string {
 	return ""
 }
 
+// OnlyUser names the one user whose jobs a pilot runs, if its token or its want of isolation allows no others.
+func OnlyUser(session *api.Claims, req *api.SyncRequest) string {
+	if session.GetOnlyUser() == "" && req.GetMachine().GetOneUser() {
+		return req.GetUser()
+	}
+	return session.GetOnlyUser()
+}
+
 // Adoption is what a leader logs for a handout that is not live in the log. Any receipts in its report must have been checked.
 func Adoption(d *api.Directory, s *api.Sighting, j *queue.Job) *queue.Op {
 	r, p := s.GetReport(), s.GetPilot()
@@ -29,6 +37,10 @@ func Adoption(d *api.Directory, s *api.Sighting, j *queue.Job) *queue.Op {
 			Token: p.GetId(), Personal: p.GetOnlyUser() != "",
 		},
 		Report: r, Refusal: Refusal(d, s, j.Task.Info.GetUser()),
+	}
+	// Its ticket may be from before the revocation.
+	if adopt.GetRefusal() == "" && j.WasOfferedRevoked(d.GetRevoked()) && (!Reported(r) || len(r.GetUsage().GetReused()) > 0) {
+		adopt.Refusal = "it was offered work to reuse from a site whose token has been revoked"
 	}
 	if r.GetParked() != nil {
 		adopt.Report, adopt.Finished = &api.Report{Usage: r.GetUsage()}, true

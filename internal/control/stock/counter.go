@@ -18,6 +18,7 @@ type Post struct {
 	Directory *api.Directory
 	NowMs     int64 // only ever shown
 	Random    func() uint64
+	Lend      func(b *api.Binding, tokenID string) // as auth.Lend
 }
 
 // The counter has the tickets in the order in which they go out. Users take turns, by the cores that each has been handed.
@@ -129,7 +130,10 @@ func (l *Ledger) Hand(now float64, ask *api.Ask, post Post) (handouts []*api.Bin
 			l.Drop(t.GetId())
 			continue
 		}
-		l.apply(&api.LedgerEntry{Seen: sightingOf(ask, &api.Report{Id: b.GetId(), Usage: &api.Usage{StartedMs: post.NowMs}})})
+		if t.GetLend() {
+			post.Lend(b, ask.GetPilot().GetId())
+		}
+		l.apply(&api.LedgerEntry{Seen: SightingOf(ask, &api.Report{Id: b.GetId(), Usage: &api.Usage{StartedMs: post.NowMs}})})
 		l.find(b.GetId()).unheard = true
 		handouts, p.running, free = append(handouts, b), append(p.running, b.GetId()), free.Plus(-1, t.GetNeeds().Takes())
 	}

@@ -201,9 +201,14 @@ func (l *Ledger) forget(id *api.AttemptID) {
 	l.putBack(job)
 }
 
-func sightingOf(ask *api.Ask, report *api.Report) *api.Sighting {
-	req := ask.GetRequest()
-	return &api.Sighting{Pilot: ask.GetPilot(), Incarnation: req.GetIncarnation(), Host: api.Clip(req.GetMachine().GetHost()), Report: report}
+// SightingOf is a report with all that a leader must know of its pilot.
+func SightingOf(ask *api.Ask, report *api.Report) *api.Sighting {
+	req, pilot := ask.GetRequest(), ask.GetPilot()
+	if only := OnlyUser(pilot, req); only != pilot.GetOnlyUser() {
+		pilot = proto.CloneOf(pilot)
+		pilot.OnlyUser = only
+	}
+	return &api.Sighting{Pilot: pilot, Incarnation: req.GetIncarnation(), Host: api.Clip(req.GetMachine().GetHost()), Report: report}
 }
 
 // Keep takes reports into custody, and returns the ids of those that it has.
@@ -214,7 +219,7 @@ func (l *Ledger) Keep(now float64, ask *api.Ask, reports []*api.Report) (kept []
 			continue
 		}
 		if kept = append(kept, r.GetId()); old == nil || !Reported(old.GetReport()) {
-			l.apply(&api.LedgerEntry{Seen: sightingOf(ask, r)})
+			l.apply(&api.LedgerEntry{Seen: SightingOf(ask, r)})
 			l.judge(now, l.pilot(ask), r)
 		}
 	}
@@ -241,7 +246,7 @@ func (l *Ledger) Hear(now float64, ask *api.Ask) {
 	holds := map[api.AttemptKey]bool{}
 	for _, h := range req.GetHeld() {
 		if old := l.find(h.GetId()); old == nil && l.sightings < maxSightings || old != nil && !Reported(old.GetReport()) {
-			s := sightingOf(ask, &api.Report{Id: h.GetId(), Usage: h.GetUsage()})
+			s := SightingOf(ask, &api.Report{Id: h.GetId(), Usage: h.GetUsage()})
 			// Nobody else knows that a handout has saves, or how far they go, so that must outlast a power cut.
 			if h.GetId().GetHandout() != 0 && (old == nil || old.GetReport().GetUsage().GetSavedS() != h.GetUsage().GetSavedS()) {
 				l.apply(&api.LedgerEntry{Seen: s})

@@ -170,7 +170,7 @@ func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 			continue
 		}
 		newest = max(newest, key.Id)
-		if key.Id == id && hmac.Equal(sum, key.appendMAC(nil, signed)) {
+		if key.Id == id && hmac.Equal(sum, key.signature(signed, claims.GetLentTo())) {
 			return claims, nil
 		}
 	}
@@ -191,12 +191,16 @@ func Peek(token string) (*api.Claims, error) {
 
 func split(token string) (signed, sum []byte, claims *api.Claims, err error) {
 	text, ok := strings.CutPrefix(token, tokenPrefix)
+	text, lentTo, _ := strings.Cut(text, lentMark)
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	if !ok || err != nil || len(raw) < keyIDSize+sha256.Size {
 		return nil, nil, nil, ErrBadToken
 	}
 	signed, sum, claims = raw[:len(raw)-sha256.Size], raw[len(raw)-sha256.Size:], new(api.Claims)
 	if proto.Unmarshal(signed[keyIDSize:], claims) != nil {
+		return nil, nil, nil, ErrBadToken
+	}
+	if claims.LentTo = lentTo; lentTo != "" && claims.GetRole() != api.Role_ROLE_CAPABILITY {
 		return nil, nil, nil, ErrBadToken
 	}
 	return signed, sum, claims, nil

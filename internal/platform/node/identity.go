@@ -255,7 +255,7 @@ func (n *Node) poll(ctx context.Context) error {
 	}
 	n.Amend(status)
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
-	status.Version = api.Version()
+	status.Version, status.TakesLent = api.Version(), true
 	if n.saver.stalled() > max(n.Directory().Lease(), callTimeout) {
 		status.Problems = append(status.Problems, "a write to its disk hangs")
 	}

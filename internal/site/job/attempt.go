@@ -248,6 +248,9 @@ func (a *Attempt) execute(parent context.Context) (files []outputs.File, err err
 	}
 	last, giveUp := a.opts.Notice.Before(parent, 0.1)
 	defer giveUp(nil)
+	if a.opts.Notice.given() && a.opts.Notice.moves() { // as a racer is told to once its rival has gone
+		a.saver.Release()
+	}
 	a.saver.Flush(last)
 	if errors.Is(err, stream.ErrGaveUp) {
 		_ = a.warmAbandoned(ctx) // the first error says more

@@ -127,8 +127,8 @@ func (a *Attempt) load(ctx context.Context) error {
 
 func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saves.Saver {
 	cfg := saves.Config{Binding: a.b, Spool: a.spool, Meter: a.meter, Settings: a.runner.cfg.Settings, Abort: abort}
-	if a.saves() && a.b.GetRace() == nil {
-		cfg.Keeper = a.runner.cfg.Checkpoints
+	if a.saves() {
+		cfg.Keeper, cfg.Races = a.runner.cfg.Checkpoints, a.b.GetRace() != nil
 	}
 	return saves.Start(ctx, cfg)
 }

@@ -164,3 +164,18 @@ trap 'echo cue >&2; exit 0' TERM; sleep 600 & wait`, 2)
 	m.runHeard(b, func(box *sandbox.Sandbox) error { return os.WriteFile(box.Inputs()+"/dropped", nil, 0o644) }).
 		gives(map[string]string{"out": "\n", "stdout": ""})
 }
+
+func TestARacerSavesOnlyWhenItIsMoved(t *testing.T) {
+	m, b := newMachine(t), saving(counter, 600)
+	b.Race = &api.Race{}
+	for _, move := range []bool{false, true} {
+		if m.evict(b, "cue", time.Minute, move).ends(reclaimedOutcome, ""); (m.saved != nil) != move {
+			t.Fatalf("with move %t it sent %d bytes", move, len(m.saved))
+		}
+	}
+	b.Race = nil
+	for range 2 {
+		m.reclaim(b, "cue", time.Minute)
+	}
+	m.run(b).gives(map[string]string{"out": "3\n", "stdout": "0.2\n1.3\n2.4\n3.5\n"})
+}

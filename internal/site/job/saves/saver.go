@@ -25,6 +25,7 @@ type Saver struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	warmed bool
+	held   *Save          // by Races
 	last   *parcel.Parcel // only the sender touches it
 
 	mu      sync.Mutex
@@ -42,8 +43,10 @@ type Saver struct {
 
 // Config is what a saver needs of its attempt.
 type Config struct {
-	Binding  *api.Binding
-	Keeper   Keeper // nil if nothing is saved
+	Binding *api.Binding
+	Keeper  Keeper // nil if nothing is saved
+	// Races holds saves back until Release, since they would hide those of the attempt that is raced.
+	Races    bool
 	Spool    *outputs.Spool
 	Meter    *meter.Meter
 	Settings func() *api.Settings
@@ -68,8 +71,9 @@ func (s *Saver) Warm() {
 
 // Offer has a save sent, in place of any that waits.
 func (s *Saver) Offer(next *Save) {
-	if s.Keeper == nil {
+	if s.Keeper == nil || s.Races {
 		s.Spool.Drop(next.Stale)
+		next.Stale, s.held = nil, next
 		s.Forgo(next.Position)
 		return
 	}
@@ -94,6 +98,14 @@ func (s *Saver) Offer(next *Save) {
 	}
 	s.idle = make(chan struct{})
 	go s.send()
+}
+
+// Release sends the last save that was held back.
+func (s *Saver) Release() {
+	if s.Races && s.held != nil {
+		s.Races = false
+		s.Offer(s.held)
+	}
 }
 
 // next returns the save to send: a newer one if there is one, or else unsent.
