@@ -82,7 +82,7 @@ func (g *gathering) await(ctx context.Context) error {
 }
 
 func (g *gathering) wait(ctx context.Context, e *extent) (err error) {
-	if e.ahead && !closed(e.done) {
+	if !closed(e.done) {
 		defer g.resp.run.extents.source.Stall()()
 	}
 	select {

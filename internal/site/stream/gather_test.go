@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // bench is a running session over one file, whose source can be held up or failed.
@@ -159,4 +160,17 @@ func TestOnlyAReaderThatGoesStraightOnIsReadAheadOf(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAWaitForATurnToFetchIsAStall(t *testing.T) {
+	b := newBench(t, 100, time.Hour)
+	turns := b.current().extents.turns
+	for range cap(turns) {
+		turns <- struct{}{}
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer func() { <-turns }()
+	reading.Go(func() { b.check(span{0, 100}) })
+	waittest.Until(t, "the wait to count", func() bool { return b.meter.stalls.Load() > 0 })
 }

@@ -43,7 +43,7 @@ func (m *memory) Copy(ctx context.Context, w io.Writer, _ *api.Input, offset, le
 // unmetered makes a Meter of a Source.
 type unmetered struct {
 	Source
-	ahead, abandoned atomic.Int64
+	ahead, abandoned, stalls atomic.Int64
 }
 
 func (u *unmetered) Fetch(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
@@ -51,7 +51,10 @@ func (u *unmetered) Fetch(ctx context.Context, w io.Writer, in *api.Input, offse
 	return u.Copy(ctx, w, in, offset, length)
 }
 
-func (*unmetered) Stall() func() { return func() {} }
+func (u *unmetered) Stall() func() {
+	u.stalls.Add(1)
+	return func() {}
+}
 
 func (u *unmetered) Abandon(_ *api.Input, _, got, _ int64) { u.abandoned.Store(got) }
 
