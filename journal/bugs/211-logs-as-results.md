@@ -28,3 +28,5 @@ Nor can a resumed run's first lines be dropped where they match the saved log's 
 `logs` and `get` then say so, and the manifest lists the logs under `resumed`. A line inside the log was rejected, since it would change a result that is often right. Inferring the mark from the number of attempts would miss a restart within one, and would mark every job that left on notice with exit 85, whose logs are exact.
 `complete` stays true: most such jobs print only progress, and scripts that test it would stop at every reclaim. An attempt that a pilot of 0.6.0 commits has no mark.
 Tests: `TestALogThatGoesOnFromALiveSaveIsSaidTo`, `TestALogThatMatchesItsSavesIsNotMarked`, `TestTheMarkOfAResumedLogReachesTheMerge`.
+
+A log that may repeat lines is now [refused as an input](3218-resumed-log-as-input.md).

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
 )
@@ -89,4 +90,14 @@ func TestASearchOfALogOutlivesItsRequest(t *testing.T) {
 			t.Errorf("got %v and %v after %d searches", cut, err, searches.Load())
 		}
 	})
+}
+
+func TestAResumedLogIsNoInput(t *testing.T) {
+	for name, refused := range map[string]bool{"stdout": true, "stderr": true, "out": false} {
+		for _, resumed := range []bool{true, false} {
+			if err := new(Service).checkUncut(t.Context(), &output{resumed: resumed}, parcel.File{Name: name}); (err != nil) != (refused && resumed) {
+				t.Errorf("%s, resumed %t: got %v", name, resumed, err)
+			}
+		}
+	}
 }

@@ -39,6 +39,7 @@ type output struct {
 	files   []*api.File
 
 	oneAttempt bool // its job had no other attempt, and so no pieces
+	resumed    bool // its logs may repeat or lack lines
 }
 
 func readOutput(chain queue.Chain, number uint32) (*output, error) {
@@ -47,6 +48,9 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 		return nil, err
 	}
 	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output(), oneAttempt: len(job.Earlier) == 1}
+	o.resumed = slices.ContainsFunc(job.Earlier, func(run *queue.Run) bool {
+		return run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetResumedLog()
+	})
 	o.inSteps = api.KeepsSteps(job.Task.Info.GetSpec().GetProgram(), job.Steps.Count())
 	if o.stored == nil {
 		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
