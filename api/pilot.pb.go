@@ -2589,7 +2589,7 @@ func (x *Race) GetFromStep() uint32 {
 type Confirmed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*StepRange           `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`                           // that have failed on other pilots
-	BySuccess     bool                   `protobuf:"varint,2,opt,name=by_success,json=bySuccess,proto3" json:"by_success,omitempty"` // so is any that follows a success in this attempt, since the job has moved often enough
+	BySuccess     bool                   `protobuf:"varint,2,opt,name=by_success,json=bySuccess,proto3" json:"by_success,omitempty"` // only release 0.7 and earlier ones set it or heed it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -28,16 +28,12 @@ func (p *Past) Confirmed(id *api.AttemptID) *api.Confirmed {
 	if !slices.ContainsFunc(p.Avoided(), elsewhere) { // the scheduler has found no other machine
 		return nil
 	}
-	confirmed, moves := &api.Confirmed{}, 0
+	confirmed := &api.Confirmed{}
 	for _, a := range p.failures() {
-		if passedOn(a) {
-			moves++
-		}
 		if u := a.GetUsage(); elsewhere(a) && p.confirms(a) {
 			confirmed.Steps = append(confirmed.Steps, &api.StepRange{First: u.GetNextStep(), End: max(u.GetFailedEnd(), u.GetNextStep()+1)})
 		}
 	}
-	confirmed.BySuccess = moves >= rules[api.Cause_CAUSE_PASSED_ON].times
 	return confirmed
 }
 

@@ -57,8 +57,8 @@ var rules = [...]rule{ //nolint:gochecknoglobals // a constant table
 	api.Cause_CAUSE_OUT_OF_REACH: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfShared, missed, 3},
 	// Then the job stays with its output, far from the losses at which it would fail.
 	api.Cause_CAUSE_NO_STORES: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, AtOnce, failed, 10},
-	// Then a machine on which one step succeeds is believed about the others.
-	api.Cause_CAUSE_PASSED_ON: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 8},
+	// Each move has a step confirmed or done, so there is an end to them.
+	api.Cause_CAUSE_PASSED_ON: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 0},
 	// Then the job waits for the other machine. It goes back at no risk, so that a passing failure need not wait for a full region.
 	api.Cause_CAUSE_REPEATED: {api.Outcome_OUTCOME_SYSTEM_FAULT, aLoss, IfDisproved, failed, 2},
 	// That is for each step.

@@ -15,22 +15,26 @@ import (
 const lastTry = 2
 
 // runOrSkip is runFrom for a task that may leave out steps that fail for good. The job's tries may have gone
-// on other steps, so one that fails on the last try is run once more here before it is left out.
+// on other steps, so one that fails on the last try is run as often here as a job would be, before it is left out.
 func (a *Attempt) runOrSkip(ctx context.Context, step int) (saves.Finished, error) {
 	printed := a.stdout.Mark()
+	a.markRestartPoint()
 	done, err := a.runFrom(ctx, step)
 	if a.maySkip(ctx, err) && stepsFault(err) && a.nothingWorks(ctx, step) {
 		return done, a.passOn(done.End, err)
 	}
-	if a.maySkip(ctx, err) && fault.Outcome(err) == api.Outcome_OUTCOME_FAILED && a.b.GetProgram().GetCheckpoint() == "" {
-		a.stdout.Rewind(printed)
+	for runs := 1; runs <= lastTry && a.maySkip(ctx, err) && stepsFault(err); runs++ {
+		if runs == lastTry && a.b.GetConfirmed() != nil {
+			break // another machine makes one of the runs
+		}
+		a.stdout.Rewind(a.restartPoint.stdout)
+		a.progress.Ran = a.restartPoint.ran
 		done, err = a.runFrom(ctx, step)
 	}
 	if a.unconfirmed(ctx, err) {
 		return done, a.passOn(a.failsUpTo(ctx, done.End), err)
 	}
 	if !a.maySkip(ctx, err) {
-		a.span.RanProgram(err == nil && !done.WasIdle())
 		return done, err
 	}
 	switch {
@@ -60,7 +64,7 @@ func stepsFault(err error) bool {
 // unconfirmed reports whether the next step, or the merge, has failed with err on no machine but this one, which may be to blame.
 func (a *Attempt) unconfirmed(ctx context.Context, err error) bool {
 	confirmed, step := a.b.GetConfirmed(), uint32(a.progress.Next())
-	if confirmed == nil || ctx.Err() != nil || !stepsFault(err) || confirmed.GetBySuccess() && a.span.Worked() {
+	if confirmed == nil || ctx.Err() != nil || !stepsFault(err) {
 		return false
 	}
 	return !slices.ContainsFunc(confirmed.GetSteps(), func(r *api.StepRange) bool { return r.GetFirst() <= step && step < r.GetEnd() })

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"os"
 	"strings"
 	"testing"
 
@@ -22,8 +23,8 @@ func TestAStepIsLeftOutOnlyIfItHasFailedOnAnotherMachineToo(t *testing.T) {
 	j.run(j.whole).gives(want)
 	j.whole.MaySkip = 2
 	j.run(j.whole).ends(failed, "step 5 of 6")
-	j.whole.MaySkip, j.whole.Confirmed = 6, &api.Confirmed{BySuccess: true}
-	j.run(j.whole).gives(want)
+	j.whole.MaySkip, j.whole.Confirmed = 6, &api.Confirmed{BySuccess: true} // as a leader of release 0.7 says after eight moves
+	j.run(j.whole).ends(machineAtFault, "another machine")
 }
 
 func TestAMachineOnWhichNothingWorksNeitherLeavesStepsOutNorFailsTheJob(t *testing.T) {
@@ -76,5 +77,23 @@ func TestSamplesChangeNothingOfWhatASoundMachineLeavesOut(t *testing.T) {
 				t.Errorf("%s: it made %q and printed %q", o.GetReason(), o.files["out"], o.files["stdout"])
 			}
 		})
+	}
+}
+
+func TestAStepRunsThreeTimesBeforeItIsLeftOut(t *testing.T) {
+	m := newMachine(t)
+	for _, checkpoint := range []string{"", "state"} {
+		for failures, left := range map[int]int{2: 0, 3: 1} {
+			b, runs := shell(`[ $1 = 0 ] && exit; `+pause+`[ -e sound ]`, "{slice}"), 0
+			b.Program.Slices, b.Program.Checkpoint, b.Program.DiscardFiles, b.MaySkip, b.Tries = 2, checkpoint, true, 1, lastTry
+			o := m.runDisturbed(b, Options{}, func(a *Attempt) {
+				if runs++; runs > failures {
+					_ = os.WriteFile(a.box.Work()+"/sound", nil, 0o644) // the outcome tells
+				}
+			})
+			if o.gives(nil); len(o.GetSkipped()) != left {
+				t.Errorf("with the checkpoint %q, a step fails %d times, and %v is left out", checkpoint, failures, o.GetSkipped())
+			}
+		}
 	}
 }

@@ -18,7 +18,6 @@ type Span struct {
 	trimmed bool
 	wanted  bool // steps have been asked for, whether or not it could give them up
 	failed  int  // the end of the steps that another machine is to try, if any
-	success bool // the program has finished a step here
 }
 
 // NewSpan is all that b binds, of a job of so many steps.
@@ -55,20 +54,6 @@ func (s *Span) Finish(next int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.next = next
-}
-
-// RanProgram records whether a run of the program succeeded.
-func (s *Span) RanProgram(success bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.success = s.success || success
-}
-
-// Worked reports whether any has.
-func (s *Span) Worked() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.success
 }
 
 // Fail records that the steps from the next up to end have failed.
