@@ -22,6 +22,10 @@ func (t *tree) mentions(ctx context.Context, spec *api.TaskSpec) (found map[stri
 	if t == nil || !spec.GetReuse() {
 		return found, nil
 	}
+	return t.search(ctx)
+}
+
+func (t *tree) search(ctx context.Context) (found map[string]string, err error) {
 	const overlap = 64 // which is longer than any name
 	found, buffer := map[string]string{}, make([]byte, mentionsBlock+overlap)
 	for _, file := range slices.Sorted(maps.Keys(t.entries)) {

@@ -36,6 +36,11 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err != nil {
 		return nil, err
 	}
+	mentions, err := t.search(ctx)
+	if err != nil {
+		return nil, err
+	}
+	mentions[api.Searched] = "."
 	info.Name, info.Private = name, o.Private
 	added := &AddedSoftware{}
 	s := &sending{Client: c, private: o.Private, progress: o.Progress}
@@ -44,6 +49,7 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 		if err != nil {
 			return err
 		}
+		upload.Mentions = mentions
 		added.SoftwareInfo, err = c.Software.AddSoftware(ctx, &api.AddSoftwareRequest{Key: NewKey(), Software: info, Tree: upload})
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/platform/auth"
 )
 
@@ -31,11 +33,14 @@ type Builder struct {
 	tasks     map[uint64]*queue.View
 	inputs    map[uint64]*api.Input
 	brought   map[*queue.Info]brought
+
+	distrusted func() ([]string, error)
 }
 
 // NewBuilder returns a builder that lasts as long as r. With nil keys its bindings have no capabilities.
 func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *Builder {
-	return &Builder{r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
+	distrusted := sync.OnceValues(func() ([]string, error) { return registry.Distrusted(r, directory) })
+	return &Builder{distrusted: distrusted, r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
 }
 
 // Build returns an attempt's binding, parts of which are shared with others and must not be modified.
@@ -163,7 +168,6 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 		binding.Program = proto.CloneOf(binding.GetProgram())
 		proto.Merge(binding.GetProgram(), &api.Program{Env: maps.Clone(env)})
 	}
-	binding.Withheld = withheld(info, job, binding)
 	if piece.Room > 0 {
 		binding.Needs = queue.Override(piece.Needs, &api.Needs{Resources: &api.Resources{DiskBytes: piece.Needs.GetResources().GetDiskBytes() + piece.Room}})
 	}
@@ -178,6 +182,7 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 	}
 	all, err := b.brings(info)
 	binding.Bundle, binding.Image, binding.Software = all.bundle, all.image, all.software
+	binding.Withheld = withheld(info, job, binding, all)
 	return binding, err
 }
 

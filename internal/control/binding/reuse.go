@@ -16,7 +16,7 @@ import (
 )
 
 // reuse offers a piece what was planned for it and is still to be had. What has been removed since, or was made
-// with a token that has been revoked, is left out, and so is run.
+// with a token that has been revoked or retired, is left out, and so is run.
 func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 	info := p.Job.Task.Info
 	if !info.Reuses() {
@@ -37,7 +37,11 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 		if err != nil {
 			return nil, err
 		}
-		winner, _ := job.Reusable(b.directory.GetRevoked())
+		distrusted, err := b.distrusted()
+		if err != nil {
+			return nil, err
+		}
+		winner, _ := job.Reusable(distrusted)
 		if winner == nil {
 			continue
 		}
@@ -51,9 +55,9 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 	return reuse, nil
 }
 
-// withheld lists the numbers that a job with --reuse is not told, because nothing that tess can read asks for them.
-// So what it cannot read, such as software, cannot make a step depend on them unseen.
-func withheld(info *queue.Info, job *queue.Job, b *api.Binding) (names []string) {
+// withheld lists the numbers that a job with --reuse is not told, because nothing that it brings asks for them.
+// So a program that tess cannot read, such as a site's, cannot make a step depend on them unseen.
+func withheld(info *queue.Info, job *queue.Job, b *api.Binding, all brought) (names []string) {
 	sent := info.GetSpec().GetBundle().GetMentions()
 	if !info.Reuses() || sent[api.TaskVariable] != "" { // which reuses nothing
 		return nil
@@ -63,7 +67,7 @@ func withheld(info *queue.Info, job *queue.Job, b *api.Binding) (names []string)
 	namesJob := func(word string) bool {
 		return strings.Contains(word, api.JobVariable) || strings.Contains(word, api.StepVariable)
 	}
-	if len(job.Files) == 0 || sent[api.JobVariable]+sent[api.StepVariable] != "" || slices.ContainsFunc(words, namesJob) {
+	if len(job.Files) == 0 || all.mayReadJob || sent[api.JobVariable]+sent[api.StepVariable] != "" || slices.ContainsFunc(words, namesJob) {
 		return []string{api.TaskVariable}
 	}
 	return []string{api.TaskVariable, api.JobVariable}

@@ -9,6 +9,7 @@ import (
 type brought struct {
 	bundle, image *api.Input
 	software      *api.Shown
+	mayReadJob    bool // the last two are not known to be free of any mention of the job's number
 }
 
 func (b *Builder) brings(info *queue.Info) (all brought, err error) {
@@ -22,11 +23,14 @@ func (b *Builder) brings(info *queue.Info) (all brought, err error) {
 	if all.image, err = b.tree(info.GetImage(), spec.GetImage()); err != nil {
 		return all, err
 	}
+	all.mayReadJob = spec.GetImage() != nil // which is compressed, and so cannot be searched
 	if spec.GetSoftware() != "" {
 		s, err := queue.FindSoftware(b.r, spec.GetSoftware())
 		if err != nil {
 			return all, err
 		}
+		found := s.GetTree().GetMentions()
+		all.mayReadJob = all.mayReadJob || found[api.Searched] == "" || found[api.JobVariable]+found[api.StepVariable] != ""
 		all.software = &api.Shown{Path: s.GetInfo().GetPath(), Env: s.GetInfo().GetEnv(), PythonPath: s.GetInfo().GetPythonPath()}
 		if all.software.Tree, err = b.tree(s.GetIndex(), s.GetTree()); err != nil {
 			return all, err

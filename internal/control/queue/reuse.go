@@ -37,7 +37,8 @@ type Makers struct {
 // Reusable returns the attempt that committed the job, and who made its output. The attempt is nil if the output has
 // left the stores, or if it is not known that all who made it still have the grid's trust, and are of a sound release.
 func (j *Job) Reusable(revoked []string) (winner *api.Attempt, m Makers) {
-	if j.Output() == nil || j.History.GetDropped() || len(j.Earlier) >= maxRuns { // a full history may have forgotten some
+	dropped := j.History.GetDropped() || j.Task.Info.GetDelivery().GetDropCopies() // a backup may be too old to have the mark
+	if j.Output() == nil || dropped || len(j.Earlier) >= maxRuns {                 // a full history may have forgotten some
 		return nil, m
 	}
 	// A handout goes on from the saves of all that its relay knew. The leader never hears of some, if that relay's ledger is lost.

@@ -283,3 +283,10 @@ func TestWhatAPilotOfRelease07MadeIsNotReused(t *testing.T) {
 	g.commit(task("ada"), g.jobs("ab"))
 	g.want("0-2=2.0:0!", task("ada"), "ab")
 }
+
+func TestOutputsWhoseCopiesMayHaveBeenDroppedAreNotReused(t *testing.T) {
+	g, dropping := newGrid(t), task("ada")
+	dropping.Delivery = &queue.Delivery{Destination: "tape", Folder: "f", DropCopies: true}
+	g.commit(dropping, g.jobs("a"))
+	g.want("", task("ada"), "a")
+}

@@ -9,6 +9,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/reuse"
 	"example.org/tess/internal/control/split"
 )
@@ -36,7 +37,11 @@ func (t *draft) planReuse(ctx context.Context, r pebble.Reader, d *api.Directory
 			return cmp.Or(t.info.Unshare(plan), fn(plan))
 		})
 	}
-	t.reusable, err = reuse.Plan(ctx, r, d.GetRevoked(), task, func(plan *queue.Plan) error {
+	distrusted, err := registry.Distrusted(r, d)
+	if err != nil {
+		return err
+	}
+	t.reusable, err = reuse.Plan(ctx, r, distrusted, task, func(plan *queue.Plan) error {
 		return cmp.Or(split.CheckRepeats(t.info.GetSpec(), plan), t.store(plan))
 	})
 	if t.info.GetUnplanned() || len(t.info.GetAwaits()) > 0 && len(split.SecondTasks(t.info.GetSpec())) > 0 {
