@@ -17,3 +17,7 @@ No probe can close that: as with a [full disk](206-full-disk-short-output.md), t
 The kernel's own reports do not serve either: `FAN_FS_ERROR` needs `CAP_SYS_ADMIN`, and `syncfs` tells only of failed writes.
 
 **Since 0.7.** [Jobs are now traced](../tracing.md), so the failed read or open is seen (`TestAReadErrorThatOnlyTheProgramMeetsSpoilsARun`). A failed `stat` or `access` still is not: tracing those cost a ROOT job of 9 s from 4 to 15%.
+
+## Look-ups by name
+
+A failed `stat`, `access` or `readlink` was seen only with `TESS_LEDGER=1`, or where a folder was rebuilt, so a program could take a file for missing. The tracer now stops at those calls in every run. `TestALookUpThatTheDiskFailsIsSeen` shows it. The earlier measure of the cost was 4 to 15% of a short job, and I did not repeat it.

@@ -4,6 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+
+	"example.org/tess/api"
 )
 
 // underLimit runs the test again in a process that has a limit, given as to ulimit, and reports whether this is that process.
@@ -60,4 +62,20 @@ func TestASitesLimitOnOpenFilesSpoilsARunThatHidesAFailure(t *testing.T) {
 	const greedy = "paste $(yes /dev/null | head -300) | wc"
 	m.run(shell(greedy)).ends(machineAtFault, "200 open files")
 	m.run(shell("ulimit -n 100; " + greedy)).gives(map[string]string{})
+}
+
+func TestAProgramWhoseFirstThreadHasEndedIsHeldToItsMemory(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	b := shell(`exec python3 -c '
+import ctypes, threading, time
+def grow():
+    while open("/proc/self/stat").read().split()[2] != "Z": time.sleep(0.01)
+    held = b"x" * 200_000_000
+    time.sleep(600)
+threading.Thread(target=grow).start()
+ctypes.CDLL(None).pthread_exit(0)'`)
+	b.Needs.Resources.MemoryBytes = 50 << 20
+	newMachine(t).run(b).ends(api.Outcome_OUTCOME_OUT_OF_MEMORY, "--memory")
 }

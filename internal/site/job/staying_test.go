@@ -3,6 +3,8 @@ package job
 import (
 	"fmt"
 	"testing"
+
+	"example.org/tess/api"
 )
 
 func TestAFolderThatAnEarlierStepMadeIsNoOutput(t *testing.T) {
@@ -37,4 +39,14 @@ func TestWhatAProgramThatStaysUpPrintsThroughAPipeIsKept(t *testing.T) {
 	b.Program.Command[2] = `sleep 600 | cat & while echo >"$TESS_ASK" && step=$(head -1 "$TESS_STEP"); do n=$((n+1)); echo $n >out; done`
 	m.run(b).gives(map[string]string{"out": "1\n2\n"})
 	m.run(staying(m, `echo $n | cat | cat >out`)).gives(map[string]string{"out": "1\n2\n"})
+}
+
+func TestShortStepsOfAProgramThatStaysUpAreHeldToItsDisk(t *testing.T) {
+	m := newMachine(t)
+	b := staying(m, `head -c 600000 /dev/zero >$TMPDIR/$n; echo $n >out`)
+	b.Inputs, b.Needs.Resources.DiskBytes = b.Inputs[:1], 1_000_000
+	m.run(b).gives(map[string]string{"out": "1\n"})
+	m.run(b).gives(map[string]string{"out": "1\n"})
+	b.Needs.Resources.DiskBytes /= 2
+	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_DISK, "--disk")
 }

@@ -41,6 +41,13 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (files []outpu
 	if errors.Is(err, stayup.ErrLeft) {
 		err = fault.Blame("the program ended without taking a step: with --stay-up it must loop over tess.steps(), or read $TESS_STEP")
 	}
+	if err == nil && a.resident.Up() { // its files add up, though no step lasts until it is measured
+		err = a.checkDisk()
+	}
+	if fault.Outcome(err) == api.Outcome_OUTCOME_OUT_OF_DISK && a.box.Used {
+		err = outputs.ErrLeftOver
+		a.nextDiskCheck = time.Time{}
+	}
 	if err == nil {
 		files, err = a.collectStep(step)
 	}

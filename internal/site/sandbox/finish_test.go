@@ -38,6 +38,7 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 			`print(piped(lambda f: [f.write(data[at:at + 9000]) for at in range(0, len(data), 9000)]))`,
 			`threading.Thread(target=steal, daemon=True).start(); print(piped(lambda f: os.write(f.fileno(), data)))`,
 			`signal.signal(signal.SIGALRM, lambda *_: 0); print(piped(rest)); signal.setitimer(0, 0)`,
+			`os.mkfifo("named"); p = subprocess.Popen("exec <named; sleep 0.2; md5sum", shell=True, stdout=-1); f = os.open("named", os.O_WRONLY); os.write(f, data); os.close(f); print(p.stdout.read(32) == want)`,
 			`print(multiprocessing.Pool(2, maxtasksperchild=1).map(bytes, [data] * 6, 1) == [data] * 6)`,
 			`p = subprocess.Popen(["sleep", "0.2"], stdin=-1); print(os.write(p.stdin.fileno(), data) == 1 << 16)`,
 			`print(bytes(32) not in os.urandom(1 << 26) and len(os.getrandom(1 << 24)) == 1 << 24)`,

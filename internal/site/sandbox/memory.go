@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -60,6 +61,7 @@ type usage struct {
 // after a fork once for each process, so a sum past limit is checked with the slow, exact one.
 func measure(pids []int, limit, segments int64) (u usage) {
 	quick := map[int]held{}
+	pids = liveThreads(pids)
 	for _, pid := range pids {
 		status, _ := readFields(pid, "status")
 		u.threads += status.number("Threads:")
@@ -95,6 +97,18 @@ func measure(pids []int, limit, segments int64) (u usage) {
 		})
 	}
 	return u
+}
+
+// liveThreads replaces each process whose first thread has ended by another of its threads, since that one shows no memory.
+func liveThreads(pids []int) []int {
+	pids = slices.Clone(pids)
+	for i, pid := range pids {
+		if stat := statFields(pid); len(stat) > 0 && string(stat[0]) == "Z" {
+			others := slices.DeleteFunc(numbered(fmt.Sprintf("/proc/%d/task", pid)), func(thread int) bool { return thread == pid })
+			pids[i] = append(others, pid)[0]
+		}
+	}
+	return pids
 }
 
 type held struct{ own, shared int64 }

@@ -17,12 +17,22 @@ import (
 
 // boundFolders notices that. It is safe for concurrent use.
 type boundFolders struct {
-	mu       sync.Mutex
-	was      map[string]inode  // by the host's path
-	links    map[string]string // likewise, their texts
-	files    map[string]string // where those lead that lead to a file
+	mu sync.Mutex
+	folders
+	far      folders // on disks that may hang
 	looked   time.Time
 	replaced error
+}
+
+// folders are some of the host's, as they were when the sandbox was built.
+type folders struct {
+	was   map[string]inode  // by the host's path
+	links map[string]string // likewise, their texts
+	files map[string]string // where those lead that lead to a file
+}
+
+func newFolders() folders {
+	return folders{map[string]inode{}, map[string]string{}, map[string]string{}}
 }
 
 // An inode is not given to another file while a mount holds it.
@@ -38,8 +48,8 @@ func inodeAt(path string) (_ inode, folder bool, err error) {
 	return inode{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino}, s.Mode&unix.S_IFMT == unix.S_IFDIR, err
 }
 
-// watch notes the folders that a plan binds, and the links that lead into them, on local disks and on that of the sandbox's folder dir.
-// The numbers of a network's files need not last, and a look at them may hang.
+// watch notes the folders that a plan binds, and the links that lead into them. A network's disk may hang, so its own root,
+// which nobody can replace, is not looked at. That of the sandbox's folder dir counts as local.
 func (b *boundFolders) watch(plan []mount, dir string) error {
 	mounts, err := readMounts()
 	if err != nil {
@@ -57,13 +67,15 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		_, disk := resolveNear(path, far, nil)
 		return disk == ""
 	}
-	b.was, b.links, b.files = map[string]inode{}, map[string]string{}, map[string]string{}
+	b.folders, b.far = newFolders(), newFolders()
 	for _, m := range onTop {
 		if m.Kind != readOnly || m.Apart || !m.Entry && !m.Shared {
 			continue
 		}
 		if at, folder, err := inodeAt(m.Source); err == nil && folder && local(m.Source, at) {
 			b.was[m.Source] = at
+		} else if err == nil && folder && far[m.Source] == "" {
+			b.far.was[m.Source] = at
 		}
 	}
 	for _, m := range plan {
@@ -74,6 +86,10 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		default:
 			if now, disk := resolveNear(m.name, far, b.links); disk == "" && now != m.Source { // since it was planned
 				b.replaced = errReplaced(m.name)
+			} else if disk != "" && far[now] == "" {
+				if now, _ = resolveNear(m.name, nil, b.far.links); now != m.Source {
+					b.replaced = errReplaced(m.name)
+				}
 			}
 		}
 	}
@@ -109,6 +125,7 @@ func errReplaced(path string) error {
 
 // Outdated returns an error once the host has replaced a folder that the sandbox shows, or a link to one, or a link to a file
 // that has gone. The answer may be as old as maxAge. One that was only removed does not count. It may be called during Run.
+// Networks' disks are asked only if maxAge is 0.
 func (c *Sandbox) Outdated(maxAge time.Duration) error {
 	b := &c.bound
 	b.mu.Lock()
@@ -116,10 +133,27 @@ func (c *Sandbox) Outdated(maxAge time.Duration) error {
 	if b.replaced != nil || time.Since(b.looked) < maxAge {
 		return b.replaced
 	}
-	b.looked = time.Now()
+	b.looked, b.replaced = time.Now(), b.look()
+	if b.replaced == nil && maxAge == 0 && len(b.far.was)+len(b.far.links) > 0 {
+		var replaced error
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			replaced = b.far.look()
+		}()
+		if b.replaced = errFarSilent; closedWithin(done, new(2*c.killTicks), killTick) {
+			b.replaced = replaced
+		}
+	}
+	return b.replaced
+}
+
+var errFarSilent = hostFault{errors.New("a network disk of this machine does not answer, so a folder on it may have been replaced during the run")}
+
+func (b *folders) look() (replaced error) {
 	for path, was := range b.was {
 		if now, _, err := inodeAt(path); err == nil && now != was && (now.device == was.device || now.number == subvolume && was.number == subvolume) {
-			b.replaced = errReplaced(path)
+			replaced = errReplaced(path)
 		}
 	}
 	for path, was := range b.links {
@@ -129,8 +163,8 @@ func (c *Sandbox) Outdated(maxAge time.Duration) error {
 			}
 		}
 		if now, err := os.Readlink(path); now != was && (err == nil || errors.Is(err, unix.EINVAL)) { // or it is no link now
-			b.replaced = errReplaced(path)
+			replaced = errReplaced(path)
 		}
 	}
-	return b.replaced
+	return replaced
 }

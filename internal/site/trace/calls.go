@@ -25,14 +25,13 @@ type call struct {
 
 // scope is which calls are stopped at, beyond those that always are.
 type scope struct {
-	names   bool // lookups that open nothing: ROOT makes 17,000 as it starts
 	objects bool // those that make System V objects
 	closes  bool // a network's file system may tell of a failed write only then
 	maps    bool // those that ask for memory
 }
 
 func (s scope) covers(o scope) bool {
-	return (s.names || !o.names) && (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps)
+	return (s.objects || !o.objects) && (s.closes || !o.closes) && (s.maps || !o.maps)
 }
 
 //nolint:gochecknoglobals // they are built once

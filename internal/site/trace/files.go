@@ -25,7 +25,7 @@ type place struct {
 const cwd = -1
 
 func fileCalls() []call {
-	plain, at, lookups := place{cwd, 0}, place{0, 1}, scope{names: true}
+	plain, at := place{cwd, 0}, place{0, 1}
 	byName := func(arg uint32) []seccomp.Test {
 		return []seccomp.Test{seccomp.Not(seccomp.Has(arg, unix.AT_EMPTY_PATH))}
 	}
@@ -60,10 +60,10 @@ func fileCalls() []call {
 		{names: strings.Fields("unlink rmdir chdir"), leave: names(found, plain)},
 		{names: strings.Fields("unlinkat"), leave: names(found, at)},
 
-		{names: strings.Fields("stat stat64 lstat lstat64 access readlink"), scope: lookups, leave: names(found, plain)},
-		{names: strings.Fields("faccessat faccessat2 readlinkat"), scope: lookups, leave: names(found, at)},
-		{names: strings.Fields("newfstatat"), when: byName(3), scope: lookups, leave: names(found, at)},
-		{names: strings.Fields("statx"), when: byName(2), scope: lookups, leave: names(found, at)},
+		{names: strings.Fields("stat stat64 lstat lstat64 access readlink"), leave: names(found, plain)},
+		{names: strings.Fields("faccessat faccessat2 readlinkat"), leave: names(found, at)},
+		{names: strings.Fields("newfstatat"), when: byName(3), leave: names(found, at)},
+		{names: strings.Fields("statx"), when: byName(2), leave: names(found, at)},
 
 		{names: strings.Fields("io_uring_setup"), leave: setsUp("io_uring", true)},
 		{names: strings.Fields("io_setup"), leave: setsUp("the kernel's asynchronous I/O", false)},

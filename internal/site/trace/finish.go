@@ -1,6 +1,10 @@
 package trace
 
-import "strings"
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
 
 // Where it can, the tracer does not let a program see a call that tracing has cut short. It puts the thread back before
 // the call's instruction with the rest for arguments, and gives it the sum when that is done. A signal that runs a handler
@@ -62,8 +66,10 @@ func (th *thread) endFinishing() {
 
 // waitsForItsReader reports whether a thread writes to a pipe or a socket, and waits for room there.
 func waitsForItsReader(th *thread) bool {
-	file := th.file(th.int(0))
-	return (strings.HasPrefix(file, "pipe:") || strings.HasPrefix(file, "socket:")) && th.blocks(th.int(0))
+	var file unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, fmt.Sprintf("/proc/%d/fd/%d", th.id, th.int(0)), unix.AT_STATX_DONT_SYNC, unix.STATX_TYPE, &file)
+	kind := file.Mode & unix.S_IFMT
+	return err == nil && (kind == unix.S_IFIFO || kind == unix.S_IFSOCK) && th.blocks(th.int(0))
 }
 
 func readsEndlessly(th *thread) bool {

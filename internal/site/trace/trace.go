@@ -38,7 +38,7 @@ type Program struct {
 type Options struct {
 	// Tell hears of each kind of event once, with its details in words. It is called from Start or Wait.
 	Tell func(Event, string)
-	// Ledger, if set, gets a record of every name that the program looks up. That slows each lookup by some 20 µs.
+	// Ledger, if set, gets a record of every name that the program looks up.
 	Ledger io.Writer
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
@@ -321,7 +321,7 @@ type thread struct {
 
 func newTracer(opts Options, p Program) *tracer {
 	t := &tracer{Options: opts, dir: p.Dir, inherited: inheritedLimits(p), threads: map[int]*thread{}, signals: newSignals(), debugging: debugging{crashed: map[int]bool{}, loans: map[int]int{}}}
-	t.scope = scope{names: opts.Ledger != nil, objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA)}
+	t.scope = scope{objects: opts.Shared, closes: !isLocal(p.Dir), maps: t.siteLimits(unix.RLIMIT_AS) || t.siteLimits(unix.RLIMIT_DATA)}
 	if opts.Ledger != nil {
 		t.ledger = &ledger{w: opts.Ledger, written: map[string]bool{}}
 	}

@@ -16,8 +16,8 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// ErrLeftOver says that all that fits an output's pattern is empty folders, which an earlier step may have made.
-var ErrLeftOver = errors.New("an empty output folder may be left from an earlier step")
+// ErrLeftOver says that a step must be run in a clean directory to be judged, as when only empty folders fit an output's pattern.
+var ErrLeftOver = errors.New("what an earlier step has left may be taken for this one's")
 
 // Collect takes a finished program's outputs out of its sandbox.
 func (s *Spool) Collect(box *workdir.Box, patterns []string) ([]File, error) {
