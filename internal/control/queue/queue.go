@@ -202,6 +202,9 @@ func (q *Queue) Restore(r pebble.Reader) error {
 			return err
 		}
 	}
+	if err := q.recallOutputs(r); err != nil {
+		return err
+	}
 	return record.Scan(r, openKeys(), openKeys().End(), func(key record.Key, _ []byte) (bool, error) {
 		return true, q.reopen(r, key.LastU64())
 	})

@@ -122,7 +122,7 @@ func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
 		m.do(restore)
 		next, err := catalog.VersionFloor(m.db)
 		if m.check(err); turn > 0 {
-			bugtest.Shows(t, next <= last, "a restore without the stores' log sends the versions back", next)
+			bugtest.Shows(t, next <= last, "2187, 112: a restore without the stores' log sends the versions back", next)
 		}
 		last = next
 	}

@@ -1,6 +1,10 @@
 package queue
 
-import "example.org/tess/internal/control/ration"
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/internal/control/ration"
+)
 
 // Storer says what a user stores, and what their jobs are likely to add.
 func (q *Queue) Storer(user string) ration.User {
@@ -24,12 +28,12 @@ func (q *Queue) StoredBytes() (total int64) {
 	return total
 }
 
-// Storers returns the users who have jobs that have not ended, in no order.
+// Storers returns the users who store anything, or have jobs that have not ended, in no order.
 func (q *Queue) Storers() (users []ration.User) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, who := range q.spenders {
-		if who.unended > 0 {
+		if who.unended > 0 || who.by == ByUser && who.account.GetStoredBytes() > 0 {
 			users = append(users, who.storer())
 		}
 	}
@@ -47,4 +51,24 @@ func (who *spender) noteOutput(bytes int64) {
 		who.output = bytes
 	}
 	who.output += (bytes - who.output) / weight
+}
+
+// recallOutputs takes the size of each user's outputs from their newest task that has any, or a restart would lift their ration.
+func (q *Queue) recallOutputs(r pebble.Reader) error {
+	for _, who := range q.spenders {
+		if who.by != ByUser || who.account.GetStoredBytes() == 0 {
+			continue
+		}
+		tries := 100
+		err := List(r, who.account.GetName(), 0, func(_ uint64, p *Progress) (bool, error) {
+			if tries--; p.GetCommitted() > 0 {
+				who.output = p.GetStoredBytes() / int64(p.GetCommitted())
+			}
+			return who.output == 0 && tries > 0, nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

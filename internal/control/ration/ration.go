@@ -6,6 +6,7 @@ package ration
 
 import (
 	"fmt"
+	"math"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/syntax/units"
@@ -50,7 +51,7 @@ func (r Room) left(stored int64) int64 {
 	return int64((Multiple*float64(r) - float64(stored)) / (Multiple + 1))
 }
 
-// Share returns, for each user whose jobs would not all fit, how many more may commit, those that are running included.
+// Share returns, for each user whose jobs may not all fit, how many more may commit, those that are running included.
 // Such users draw on one room, so each gets only a part of what is left to them until the next look.
 func (r Room) Share(users []User) map[string]int {
 	jobs := map[string]int{}
@@ -58,6 +59,8 @@ func (r Room) Share(users []User) map[string]int {
 	for _, u := range users {
 		if left := r.left(u.Stored); left < max(u.PerJob, 1) && u.Stored > 0 { // the stores might refuse one more output
 			jobs[u.Name] = 0
+		} else if u.PerJob > 0 && u.Unended == 0 { // they may submit before the next look
+			jobs[u.Name] = int(min(left/u.PerJob, math.MaxInt32))
 		} else if u.PerJob > 0 && uint64(left/u.PerJob) < u.Unended {
 			growing = append(growing, u)
 		}
