@@ -141,7 +141,11 @@ func (s *State) checkClaims(c *api.Claims) error {
 		if c.Region == "" {
 			return fmt.Errorf("a %s needs a region", c.Role.Word())
 		}
-	case api.Role_ROLE_ADMIN, api.Role_ROLE_USER, api.Role_ROLE_MATCHMAKER, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE:
+	case api.Role_ROLE_STORE: // one that forgot its site would count as apart from its neighbours
+		if old := s.Directory.Node(c.Name); old != nil && cmp.Or(c.Site, old.Site) == old.Site && cmp.Or(c.Region, old.Region) == old.Region {
+			c.Site, c.Region = old.Site, old.Region
+		}
+	case api.Role_ROLE_ADMIN, api.Role_ROLE_USER, api.Role_ROLE_MATCHMAKER, api.Role_ROLE_ORIGIN:
 	default:
 		return errors.New("the role must be user, admin, site, matchmaker, relay, cache, site-cache, origin or store")
 	}
