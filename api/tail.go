@@ -2,6 +2,9 @@ package api
 
 import "cmp"
 
+// UnkeptHeader, on an answer to an admin, says that the stores do not have what the answer reflects.
+const UnkeptHeader = "Tess-Unkept"
+
 // Compare orders points. No point comes before all others.
 func (p *TailPoint) Compare(q *TailPoint) int {
 	return cmp.Or(p.CompareGroup(q), cmp.Compare(p.GetTerm(), q.GetTerm()), cmp.Compare(p.GetIndex(), q.GetIndex()))

@@ -155,6 +155,7 @@ type TailStanding struct {
 	Certain       *TailPoint             `protobuf:"bytes,6,opt,name=certain,proto3" json:"certain,omitempty"`     // the newest that it holds and knows to be committed
 	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"` // only the epoch and the stores
 	Led           bool                   `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`            // for settle: a leader is at work
+	Damaged       bool                   `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`    // it had a log, and has found that damaged
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +242,13 @@ func (x *TailStanding) GetDirectory() *Directory {
 func (x *TailStanding) GetLed() bool {
 	if x != nil {
 		return x.Led
+	}
+	return false
+}
+
+func (x *TailStanding) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -523,7 +531,7 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\"%\n" +
 	"\vTailRequest\x12\x16\n" +
-	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xc2\x02\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xdc\x02\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -532,7 +540,8 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\v2\x12.tess.v1.TailPointR\x04last\x12,\n" +
 	"\acertain\x18\x06 \x01(\v2\x12.tess.v1.TailPointR\acertain\x120\n" +
 	"\tdirectory\x18\a \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x10\n" +
-	"\x03led\x18\b \x01(\bR\x03led\"7\n" +
+	"\x03led\x18\b \x01(\bR\x03led\x12\x18\n" +
+	"\adamaged\x18\t \x01(\bR\adamaged\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xef\x01\n" +

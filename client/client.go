@@ -49,6 +49,7 @@ type Client struct {
 
 // connections is what the clients made by As and WithPatience share.
 type connections struct {
+	unkept      atomic.Bool
 	ca          []byte
 	dialer      *dial.Dialer
 	matchmakers http.RoundTripper
@@ -126,7 +127,7 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)))
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(s.notingUnkept))
 	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }

@@ -38,7 +38,11 @@ func newBackupCommand() *cobra.Command {
 	cmd.Flags().StringVar(&dir, "dir", "", "read this stopped matchmaker's `folder` instead of asking the leader")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if dir != "" {
-			return saveBackup(cmd, args[0], func(w io.Writer) error { return matchmaker.Salvage(dir, w) })
+			return saveBackup(cmd, args[0], func(w io.Writer) error {
+				poison, err := matchmaker.Salvage(dir, w)
+				notePoison(cmd, poison)
+				return err
+			})
 		}
 		c, err := open()
 		if err != nil {
@@ -112,6 +116,13 @@ func newRestoreCommand() *cobra.Command {
 			if _, err := os.Stat(out); out != "" && !errors.Is(err, fs.ErrNotExist) {
 				return fmt.Errorf("%s exists; give --save a new name", out)
 			}
+			if out != "" {
+				trial, err := durable.Create(out, 0o600)
+				if err != nil {
+					return fmt.Errorf("cannot write %s: %w", out, err)
+				}
+				trial.Discard()
+			}
 			backup, err := os.Open(args[0])
 			if err != nil {
 				return err
@@ -127,6 +138,7 @@ func newRestoreCommand() *cobra.Command {
 					return err
 				}
 			}
+			notePoison(cmd, found.Poison)
 			if found.Successor.GetSuccession().GetDrill() {
 				note(cmd, "The backup can be restored. The grid's matchmakers are still at work and know more, so %s will never serve: delete it.\n"+
 					"To go back to this backup, stop them all, and then restore again.", dir)
@@ -160,4 +172,10 @@ func describeRestore(found *logtail.Recovered) string {
 		return fmt.Sprintf("Restored, with the log that %s has kept. The grid may have gone further, %s", found.From, skipped)
 	}
 	return "Restored the backup alone. Whatever came after it is forgotten, " + skipped
+}
+
+func notePoison(cmd *cobra.Command, poison *replica.Poison) {
+	if poison != nil {
+		note(cmd, "This leaves out one entry and all after it, since %v. That is a bug in tess.", poison)
+	}
 }

@@ -44,6 +44,11 @@ func onGrid(cmd *cobra.Command, run func(c *client.Client, args []string) error)
 			return err
 		}
 		defer c.Close()
+		defer func() {
+			if c.Unkept() {
+				note(cmd, "The stores do not have the matchmakers' latest changes, so a restore would forget them. Start the stores, or take a backup; `tess grid --check` says what is wrong.")
+			}
+		}()
 		// Some work, such as hashing a large file, does not watch the context; a second Ctrl-C ends it.
 		defer context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt) })()
 		if err = run(c, args); connect.CodeOf(err) == connect.CodeUnauthenticated && connect.IsWireError(err) && cmd.Name() != "login" {

@@ -45,12 +45,24 @@ func (s source) successor(heard map[string]*api.TailStanding, floor uint64) *Led
 	l := &Ledger{Epoch: max(s.at.Epoch+1, floor), Required: s.ledger.GetRequired(), Succession: new(Succession)}
 	for _, name := range slices.Sorted(maps.Keys(heard)) {
 		if standing := heard[name]; standing != nil {
-			l.Epoch, l.Required = max(l.Epoch, standing.Leader.GetEpoch()+1), l.Required || standing.Last != nil
+			l.Epoch = max(l.Epoch, standing.Leader.GetEpoch()+1)
 			l.Succession.Stores = append(l.Succession.Stores, name)
 			if standing.Last.Compare(l.Succession.Of) > 0 {
 				l.Succession.Of = standing.Last
 			}
 		}
 	}
+	// Halfway through an upgrade, one store may have a log that too few others can keep.
+	l.Required = l.Required || l.Succession.Of != nil && len(l.Succession.Stores) >= min(2, len(heard))
 	return l
+}
+
+// forgetful counts the stores that may have had more than they have: their log is damaged, or their disk is empty.
+func forgetful(heard map[string]*api.TailStanding) (n int) {
+	for _, s := range heard {
+		if s != nil && (s.Damaged || s.Leader == nil) {
+			n++
+		}
+	}
+	return n
 }

@@ -45,24 +45,50 @@ type feeder struct {
 	name                    string
 	sealer                  sealer
 	looks, appends, rebases api.TailClient
+
+	// A state may take minutes, so it goes on through a stall that breaks the call for entries.
+	wanted  chan struct{}
+	sent    chan sentState
+	sending bool // from wanted until sent
+}
+
+type sentState struct {
+	base *api.TailPoint
+	err  error
 }
 
 func newFeeder(s *Service, o *office, store *api.Node, pass string, key sealer) *feeder {
 	token := func() string { return s.Node.Token(auth.Store) }
 	return &feeder{
+		wanted: make(chan struct{}, 1), sent: make(chan sentState, 1),
 		Service: s, office: o, name: store.Name, sealer: key, looks: tailClient(s.entries, store.Address, func() string { return pass }),
 		appends: tailClient(s.entries, store.Address, token), rebases: tailClient(s.states, store.Address, token),
 	}
 }
 
+func (f *feeder) sendStates(ctx context.Context) {
+	for {
+		select {
+		case <-f.wanted:
+			base, err := f.sendState(ctx)
+			f.sent <- sentState{base, err}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 func (f *feeder) run(ctx context.Context) {
+	var states sync.WaitGroup
+	defer states.Wait()
+	states.Go(func() { f.sendStates(ctx) })
 	for failures := 1; ; failures++ {
 		began := time.Now()
 		err := f.follow(ctx)
 		if ctx.Err() != nil {
 			return
 		} else if connect.CodeOf(err) == connect.CodeUnimplemented {
-			err = errors.New("it runs a release before 0.7")
+			err = errOldStore
 		}
 		f.update(f.office, func() { f.office.lost(f.name, err) })
 		if time.Since(began) > heartbeat {
@@ -142,11 +168,6 @@ func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 
 // send passes on the log after an entry, or begins with the state if that is nil.
 func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSimple[api.TailAppend, api.TailAck], after *api.TailPoint, wantsState *atomic.Bool) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	var sending sync.WaitGroup
-	defer sending.Wait()
-	defer cancel(nil)
-	var rebased chan *api.TailPoint // nil unless a state is on its way
 	var told uint64
 	var sent, rebasedAt time.Time
 	ticker := time.NewTicker(review)
@@ -157,16 +178,9 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		keeps, inOffice := f.office.keeps(f.name), f.office.inOffice()
 		f.mu.Unlock()
 		// Acknowledgements from before the last state may still ask for one.
-		if keeps && rebased == nil && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
-			done := make(chan *api.TailPoint, 1)
-			rebased = done
-			sending.Go(func() {
-				if base, err := f.sendState(ctx); err != nil {
-					cancel(fmt.Errorf("send the state: %w", err))
-				} else {
-					done <- base
-				}
-			})
+		if keeps && !f.sending && (after == nil || wantsState.Load() && time.Since(rebasedAt) > heartbeat) {
+			f.sending = true
+			f.wanted <- struct{}{}
 		}
 		m, err := f.next(keeps, after)
 		if errors.Is(err, replica.ErrCompacted) {
@@ -196,9 +210,11 @@ func (f *feeder) send(ctx context.Context, stream *connect.BidiStreamForClientSi
 		select {
 		case <-grown:
 		case <-ticker.C:
-		case base := <-rebased:
-			if rebased, rebasedAt = nil, time.Now(); base.Compare(after) > 0 {
-				after = base
+		case state := <-f.sent:
+			if f.sending, rebasedAt = false, time.Now(); state.err != nil {
+				return fmt.Errorf("send the state: %w", state.err)
+			} else if state.base.Compare(after) > 0 {
+				after = state.base
 			}
 		case <-ctx.Done():
 			return context.Cause(ctx)

@@ -22,8 +22,12 @@ var (
 	errRestored     = errors.New("it follows matchmakers that were restored since. Stop these, and start them with empty folders")
 	errOtherLeader  = errors.New("other matchmakers have claimed it")
 	errOvertaken    = errors.New("the grid has gone on since this restore. Stop all matchmakers, and restore again")
+	errOldStore     = errors.New("it runs a release before 0.7")
 	errUntried      = errors.New("it has not answered yet")
 )
+
+// ErrNoStores is why a new grid cannot keep its log yet.
+var ErrNoStores = errors.New("no store has joined, and the matchmakers confirm nothing until one has a copy")
 
 // An office is what one leader knows of the stores, and decides from that. It is not safe for concurrent use.
 type office struct {
@@ -35,7 +39,8 @@ type office struct {
 	spreads bool
 	stores  map[string]*store
 
-	held uint64 // as far as may be told
+	refused bool   // some store has had the log of another group, and kept it
+	held    uint64 // as far as may be told
 }
 
 type store struct {
@@ -172,7 +177,7 @@ func (o *office) inOffice() bool {
 // lost notes that a store's claim has failed or ended.
 func (o *office) lost(name string, why error) {
 	s := o.store(name)
-	s.trouble, s.held = why, 0
+	s.trouble, s.held, o.refused = why, 0, o.refused || errors.Is(why, errRestored) || errors.Is(why, errOvertaken)
 	s.approved = s.approved && !objects(why)
 	o.choose()
 }
@@ -254,9 +259,13 @@ func (o *office) cramped() bool {
 	return o.count(func(s *store) bool { return s.chosen && s.short }) > 0 && !o.suffice(func(s *store) bool { return s.chosen && !s.short })
 }
 
+func (o *office) replaced() bool {
+	return o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0
+}
+
 // advance returns how far the log may be told.
 func (o *office) advance() uint64 {
-	if o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0 {
+	if o.replaced() {
 		return o.held
 	}
 	for _, s := range o.stores {
@@ -266,6 +275,10 @@ func (o *office) advance() uint64 {
 	}
 	return o.held
 }
+
+// required reports whether answers wait for the stores. A group that release 0.6 has restored does not know that the grid
+// keeps a log, until a store holds one against it.
+func (o *office) required() bool { return o.ledger.GetRequired() || o.refused }
 
 // keeping reports whether as many stores keep the log as should.
 func (o *office) keeping() bool {
@@ -277,8 +290,10 @@ func (o *office) stalled() error {
 	hopeful := func(s *store) bool { return s.trouble == nil || errors.Is(s.trouble, errUntried) }
 	switch {
 	case len(o.stores) == 0:
-		return errors.New("no store has joined, and the matchmakers confirm nothing until one has a copy")
-	case o.count(func(s *store) bool { return errors.Is(s.trouble, errRestored) }) > 0:
+		return ErrNoStores
+	case o.replaced() && !o.ledger.GetRequired():
+		return errors.New("these matchmakers confirm nothing, since the stores keep the log of others. If release 0.6 restored these, stop them, and restore again with this release")
+	case o.replaced():
 		return fmt.Errorf("these matchmakers have been replaced: %s", o.troubles(objects))
 	case len(o.awaited(func(s *store) bool { return s.fenced || hopeful(s) })) > 0:
 		return fmt.Errorf("after a restore the matchmakers confirm nothing until every store has turned to them: %s", o.troubles(failed))

@@ -47,13 +47,14 @@ func (s *State) source() source {
 	return source{at: &api.TailPoint{Epoch: s.Ledger.GetEpoch(), Group: s.At.Group, Term: s.At.Term, Index: s.At.Index}, ledger: s.Ledger}
 }
 
-// Replay applies runs of entries to a state.
-type Replay func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error]) (*State, error)
+// Replay applies runs of entries to a state. before is as in replica.Config.
+type Replay func(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], before uint64) (*State, error)
 
 // Recovered is what a new group is to begin with.
 type Recovered struct {
 	*State
-	From string // the store that it came from; empty for the backup
+	From   string          // the store that it came from; empty for the backup
+	Poison *replica.Poison // if set, the log was taken only up to there
 	// Whole says that the state has all that anybody was told. Otherwise the grid may have gone further, and its numbers must be skipped.
 	Whole          bool
 	Successor      *Ledger
@@ -68,6 +69,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	}
 	defer v.transport.CloseIdleConnections()
 	r := &Recovered{State: backup}
+	v.askWitnesses(ctx)
 	for o.BackupOnly && slices.ContainsFunc(v.silent(), v.unasked) {
 		v.ask(ctx)
 	}
@@ -80,6 +82,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 			return nil, err
 		}
 		v.learn(r.Registry.GetDirectory())
+		v.askWitnesses(ctx)
 	}
 	lost := len(slices.DeleteFunc(v.stores(), func(n *api.Node) bool { return !slices.Contains(o.Without, n.Name) }))
 	unheard := o.BackupOnly || lost > 0
@@ -87,7 +90,7 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
 	}
 	// Two stores had all that was told, so one may be lost.
-	r.Whole, r.DirectoryEpoch = lost <= 1 && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
+	r.Whole, r.DirectoryEpoch = lost+forgetful(v.heard) <= 1 && r.Poison == nil && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
 	var floor uint64
 	if unheard { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
 		floor = uint64(max(time.Now().Unix(), 0))
@@ -102,14 +105,18 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 // A survey asks the stores what they have.
 type survey struct {
 	Options
+	dialer    *dial.Dialer
 	transport *http.Transport
 	pass      string
+	rollPass  string
 	sealer    sealer
 
 	directory *api.Directory               // the newest
 	heard     map[string]*api.TailStanding // by name; nil from a store that keeps no tail
 	at        map[string]string            // the address at which each was heard
 	answers   map[string]error             // by address
+	hearsay   *api.Directory               // the newest that a witness gave
+	witnesses map[string]bool              // the addresses that askWitnesses has tried
 	led       bool                         // some store has a leader at work
 }
 
@@ -121,9 +128,13 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	rollPass, err := auth.CA{Key: grid.CaKey}.RollPass()
+	if err != nil {
+		return nil, err
+	}
 	pass, err := auth.CA{Key: grid.CaKey}.Pass()
 	return &survey{
-		Options: o, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, sealer: grid.CaKey, directory: grid.Directory,
+		Options: o, dialer: dialer, witnesses: map[string]bool{}, transport: dialer.Control(api.Role_ROLE_STORE, silence), pass: pass, rollPass: rollPass, sealer: grid.CaKey, directory: grid.Directory,
 		heard: map[string]*api.TailStanding{}, at: map[string]string{}, answers: map[string]error{},
 	}, err
 }
@@ -131,8 +142,6 @@ func newSurvey(grid *registry.State, o Options) (*survey, error) {
 func (v *survey) client(address string) api.TailClient {
 	return tailClient(v.transport, address, func() string { return v.pass })
 }
-
-func (v *survey) stores() []*api.Node { return v.directory.Servers(api.Role_ROLE_STORE, "") }
 
 func (v *survey) learn(d *api.Directory) {
 	if d.GetEpoch() > v.directory.GetEpoch() {
@@ -215,9 +224,13 @@ func (v *survey) take(ctx context.Context, backup *State, replay Replay) (*Recov
 	}
 	failures := map[string]error{}
 	for _, name := range names {
-		state, err := v.fetch(ctx, name, replay)
+		state, err := v.fetch(ctx, name, replay, 0)
+		poison, poisoned := errors.AsType[*replica.Poison](err)
+		if poisoned {
+			state, err = v.fetch(ctx, name, replay, poison.Index)
+		}
 		if err == nil {
-			return &Recovered{State: state, From: name}, nil
+			return &Recovered{State: state, From: name, Poison: poison}, nil
 		}
 		failures[name] = fmt.Errorf("replay the log that %s has: %w", name, err)
 	}
@@ -225,7 +238,7 @@ func (v *survey) take(ctx context.Context, backup *State, replay Replay) (*Recov
 		errors.New("try again, give --without NAME to do without such a store, or --backup-only to go back to the backup"))...)
 }
 
-func (v *survey) fetch(ctx context.Context, name string, replay Replay) (*State, error) {
+func (v *survey) fetch(ctx context.Context, name string, replay Replay, before uint64) (*State, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stuck := liveness.Watch(cancel, liveness.Limit{After: time.Minute, Err: liveness.ErrSilent})
@@ -251,7 +264,7 @@ func (v *survey) fetch(ctx context.Context, name string, replay Replay) (*State,
 		return nil, errors.New("it has less than it had a moment ago")
 	}
 	v.heard[name] = in.standing // which is further, if the grid still runs
-	return replay(in, in.entries)
+	return replay(in, in.entries, before)
 }
 
 // fetched is a store's state, as a reader, and then its entries.

@@ -55,8 +55,10 @@ type Service struct {
 
 // New returns a Service, which the caller closes.
 func New(cfg Config) *Service {
-	dial := func() *http.Transport { return cfg.Node.Dialer.Control(api.Role_ROLE_STORE, silence) }
-	return &Service{Config: cfg, entries: dial(), states: dial(), changed: make(chan struct{})}
+	dial := func(silence time.Duration) *http.Transport {
+		return cfg.Node.Dialer.Control(api.Role_ROLE_STORE, silence)
+	}
+	return &Service{Config: cfg, entries: dial(silence), states: dial(tail.RebaseSilence), changed: make(chan struct{})}
 }
 
 // Close ends the connections.
@@ -110,9 +112,18 @@ func (s *Service) until(ctx context.Context, holds func() bool) error {
 	}
 }
 
+func (s *Service) required() bool {
+	if s.Machine.Ledger().GetRequired() {
+		return true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.office != nil && s.office.required()
+}
+
 // Await returns once the stores have all that the caller can have read from the machines so far. After an error, none of that may be told.
 func (s *Service) Await(ctx context.Context) error {
-	if !s.Machine.Ledger().GetRequired() {
+	if !s.required() {
 		return nil
 	}
 	state, err := s.Log.Still()
@@ -154,7 +165,7 @@ func (s *Service) Stalled() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.ledger.GetRequired() || o.stalled() == nil {
+	if o == nil || !o.required() || o.stalled() == nil {
 		return nil
 	}
 	if committed, err := s.Log.Committed(o.self.Term); err != nil || o.held >= committed {
@@ -167,7 +178,7 @@ func (s *Service) Stalled() error {
 func (s *Service) Unkept() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.office != nil && s.office.ledger.GetRequired() && s.office.stalled() != nil
+	return s.office != nil && s.office.required() && s.office.stalled() != nil
 }
 
 // Room refuses new work while the stores have little room for the log. With none, not even a removal of outputs could be confirmed.
@@ -185,7 +196,7 @@ func (s *Service) Problems() (problems []string, behind string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := s.office
-	if o == nil || !o.ledger.GetRequired() || len(o.stores) == 0 { // the matchmakers of a new grid are checked before any store joins
+	if o == nil || !o.required() || len(o.stores) == 0 { // the matchmakers of a new grid are checked before any store joins
 		return nil, ""
 	}
 	if err := o.stalled(); err != nil {
@@ -198,14 +209,19 @@ func (s *Service) Problems() (problems []string, behind string) {
 	if o.cramped() {
 		problems = append(problems, crampedText)
 	}
+	if o.count(func(s *store) bool { return s.chosen && s.held == 0 }) > 0 || o.count(func(s *store) bool { return s.chosen }) < min(keepers, o.count(mayKeep)) {
+		behind = "not all the stores that should keep the matchmakers' log have it so far"
+	}
 	if !o.keeping() {
 		behind = "fewer than two stores have the matchmakers' log so far"
-		if why := o.troubles(failed); why != "" {
-			behind += ": " + why
-		}
+	}
+	if why := o.troubles(failed); why != "" && behind != "" {
+		behind += ": " + why
 	}
 	return problems, behind
 }
+
+func mayKeep(s *store) bool { return !errors.Is(s.trouble, errOldStore) }
 
 // Lead serves until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {

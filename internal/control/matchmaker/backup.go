@@ -51,16 +51,23 @@ func Download(ctx context.Context, c *client.Client, w io.Writer) error {
 	return err
 }
 
-// Salvage writes a backup from the folder of a matchmaker that is not running.
-func Salvage(dir string, w io.Writer) error {
+// Salvage writes a backup from the folder of a matchmaker that is not running. If it returns a Poison, the backup ends before that.
+func Salvage(dir string, w io.Writer) (*replica.Poison, error) {
 	cfg := newMachines().config(dir, "", "")
 	if _, err := os.Stat(cfg.Dir); err != nil {
-		return fmt.Errorf("%s is not a matchmaker's folder: %w", dir, err)
+		return nil, fmt.Errorf("%s is not a matchmaker's folder: %w", dir, err)
 	}
 	lock, err := dirlock.Dir(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer lock.Close()
-	return replica.Salvage(cfg, w)
+	err = replica.Salvage(cfg, w)
+	poison, poisoned := errors.AsType[*replica.Poison](err)
+	if poisoned {
+		cfg = newMachines().config(dir, "", "")
+		cfg.Before = poison.Index
+		err = replica.Salvage(cfg, w)
+	}
+	return poison, err
 }

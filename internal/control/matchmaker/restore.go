@@ -1,6 +1,7 @@
 package matchmaker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dirlock"
+	"example.org/tess/internal/platform/durable"
 )
 
 // Restore makes dir, which must be empty, the first matchmaker of the grid in a backup, as far on as the stores know it.
@@ -30,9 +32,10 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 		return nil, nil, err
 	}
 	defer lock.Close()
+	scratch := scratch(filepath.Join(dir, scratchName))
 	if entries, err := os.ReadDir(dir); err != nil {
 		return nil, nil, err
-	} else if len(slices.DeleteFunc(entries, dirlock.Own)) > 0 {
+	} else if slices.ContainsFunc(entries, func(e os.DirEntry) bool { return !dirlock.Own(e) && e.Name() != scratchName }) {
 		return nil, nil, fmt.Errorf("%s is not empty; a restore needs a new folder", dir)
 	}
 	defer func() {
@@ -43,11 +46,10 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 			}
 		}
 	}()
-	scratch := scratch(filepath.Join(dir, "restoring"))
-	if err := os.Mkdir(string(scratch), 0o700); err != nil {
+	if err := errors.Join(os.RemoveAll(string(scratch)), os.Mkdir(string(scratch), 0o700)); err != nil {
 		return nil, nil, err
 	}
-	saved, err := scratch.replay(backup, func(func([]*replica.Entry, error) bool) {})
+	saved, err := scratch.replay(backup, func(func([]*replica.Entry, error) bool) {}, 0)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,9 +70,17 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	}
 	defer state.Close()
 	m := newMachines()
-	cfg := m.config(dir, name, address)
-	cfg.Machines[registry.Tag] = registry.Restorer{Machine: m.registry, Dir: dir, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
+	made := filepath.Join(string(scratch), "made")
+	cfg := m.config(made, name, address)
+	cfg.Machines[registry.Tag] = registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
 	if _, err = replica.Restore(cfg, state, first...); err != nil {
+		return nil, nil, err
+	}
+	entries, err := os.ReadDir(made)
+	for _, e := range slices.Backward(entries) { // the identity last, since no matchmaker starts without it
+		err = cmp.Or(err, durable.Rename(filepath.Join(made, e.Name()), filepath.Join(dir, e.Name())))
+	}
+	if err != nil {
 		return nil, nil, err
 	}
 	return m.registry.State(), found, os.RemoveAll(string(scratch))
@@ -91,13 +101,17 @@ func skipLostHistory(grid *registry.State) ([]byte, error) {
 // A scratch is the folder in which a restore builds states.
 type scratch string
 
-func (s scratch) replay(state io.Reader, entries iter.Seq2[[]*replica.Entry, error]) (*logtail.State, error) {
+// scratchName is all that a restore leaves if it is killed, and the next one removes.
+const scratchName = ".tess-restoring"
+
+func (s scratch) replay(state io.Reader, entries iter.Seq2[[]*replica.Entry, error], before uint64) (*logtail.State, error) {
 	out, err := os.CreateTemp(string(s), "state")
 	if err != nil {
 		return nil, err
 	}
 	m := newMachines()
 	cfg := m.config(string(s), "", "")
+	cfg.Before = before
 	at, err := replica.Replay(cfg, state, entries, out)
 	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State()}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
 }

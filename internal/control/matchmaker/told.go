@@ -2,9 +2,11 @@ package matchmaker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -34,7 +36,7 @@ type telling int
 const (
 	waits      telling = iota // and fails if they cannot take it. A call that is not named below does this
 	looksBack                 // as waits, but is answered from the last state that was told if they cannot. It must read the log only by frontend.Read
-	waitsIfAny                // goes out if they cannot, since an admin needs it to bring stores in
+	waitsIfAny                // goes out if they cannot, and says so, since an admin needs it to bring stores in
 	goesOut
 )
 
@@ -67,7 +69,12 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 		case goesOut:
 			h.ServeHTTP(w, r)
 		case waitsIfAny:
-			h.ServeHTTP(checkedWriter{w, func() error { _ = tail.Await(r.Context()); return nil }}, r)
+			h.ServeHTTP(checkedWriter{w, sync.OnceValue(func() error {
+				if err := tail.Await(r.Context()); err != nil && !errors.Is(err, logtail.ErrNoStores) && !changesNothingOfNote(r.URL.Path) {
+					w.Header().Set(api.UnkeptHeader, "true")
+				}
+				return nil
+			})}, r)
 		case waits, looksBack:
 			if err := tail.Stalled(); err != nil { // so that what is refused for long has no effect
 				if told := toldFor(tail, r); told != nil {
@@ -98,6 +105,10 @@ func onceKept(tail keeper, h http.Handler) http.Handler {
 			refuse(refusal)
 		}
 	})
+}
+
+func changesNothingOfNote(path string) bool {
+	return path == api.AdminGetDirectoryProcedure || path == api.AdminListTokensProcedure || path == api.AdminNoteBackupProcedure
 }
 
 func toldFor(tail keeper, r *http.Request) *replica.Still {

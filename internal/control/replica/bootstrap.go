@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,7 +57,7 @@ func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], bac
 			return err
 		}
 		for run, err := range entries {
-			if err == nil {
+			if run = slices.DeleteFunc(run, func(e *Entry) bool { return cfg.Before > 0 && e.GetIndex() >= cfg.Before }); err == nil && len(run) > 0 {
 				applied, _, err = d.Apply(&core.Apply{After: applied, Entries: run})
 			}
 			if err != nil {
@@ -80,11 +81,27 @@ func offline(cfg Config, use func(*disk.Disk) error) error {
 			select {}
 		}, func(error) {}) // the read that finds damage fails
 		if err == nil {
-			err = errors.Join(use(d), d.Discard(), d.Close())
+			err = errors.Join(surviving(use, d), d.Discard(), d.Close())
 		}
 		result <- err
 	}()
 	return <-result
+}
+
+// A Poison is the error of a Replay or Salvage that has met an entry which it cannot apply. One with new machines and Config.Before gets all up to there.
+type Poison = disk.Poison //nolint:errname // as there
+
+func surviving(use func(*disk.Disk) error, d *disk.Disk) (err error) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case *Poison:
+			err = p
+		default:
+			panic(p)
+		}
+	}()
+	return use(d)
 }
 
 // Export streams the machines' state. After a Barrier, that is a backup with every
@@ -96,7 +113,7 @@ func (r *Replica) Export(w io.Writer) error {
 // Salvage writes a backup from the disk of a member that is not running, for when
 // no leader can be elected. It lacks whatever had not reached that member.
 func Salvage(cfg Config, w io.Writer) error {
-	return offline(cfg, func(d *disk.Disk) error { return d.Salvage(w) })
+	return offline(cfg, func(d *disk.Disk) error { return d.Salvage(w, cfg.Before) })
 }
 
 // CheckBackup reads a backup to its end, and returns the time of its last command.

@@ -59,7 +59,8 @@ type (
 
 // Config describes one member.
 type Config struct {
-	Files vfs.FS // in which Start finds Dir; by default the system's
+	Before uint64 // if set, the entry at which Replay and Salvage stop
+	Files  vfs.FS // in which Start finds Dir; by default the system's
 
 	Dir      string           // holds the member's identity, log and machines' state, and nothing else
 	Name     string           // a member with an empty Dir replaces the member of the same name

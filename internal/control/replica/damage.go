@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -23,6 +24,9 @@ const damageMark = "DAMAGED"
 
 // unreadableMark is damageMark for a read that failed. The bytes may be whole, and readable again soon.
 const unreadableMark = "UNREADABLE"
+
+// asideMark follows the folder's name in that of a damaged one.
+const asideMark = ".damaged-"
 
 const sparePath = Path + "v1/spare"
 
@@ -69,7 +73,7 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup, "+
 			"or what `tess admin backup FILE --dir` can save of this folder: %s", cfg.Dir, damage.Error())
 	}
-	aside := cfg.Dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
+	aside := cfg.Dir + asideMark + time.Now().UTC().Format("20060102-150405.000")
 	if err := fs.Rename(cfg.Dir, aside); err != nil {
 		return nil, fmt.Errorf("set the damaged %s aside: %w", cfg.Dir, err)
 	}
@@ -79,6 +83,43 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 		return nil, damage
 	}
 	return open(cfg, fs)
+}
+
+// makeRoom removes the damaged states that were set aside, if the disk has too little room beside them and the others can do without them.
+func (r *Replica) makeRoom() {
+	for r.running.Err() == nil {
+		folders, largest := r.setAside()
+		// A state is staged and then compacted, and it may have grown.
+		if usage, err := r.fs.GetDiskUsage(r.cfg.Dir); err != nil || int64(usage.AvailBytes) >= 3*largest {
+			return
+		}
+		if !spared(r.cfg) {
+			continue
+		}
+		for _, folder := range folders {
+			r.cfg.Logger.Warn("removing a damaged state, to make room for its replacement", "old", folder, "error", r.fs.RemoveAll(folder))
+		}
+	}
+}
+
+// setAside lists the damaged states that can be seen, and gives the bytes of the largest.
+func (r *Replica) setAside() (folders []string, largest int64) {
+	parent := r.fs.PathDir(r.cfg.Dir)
+	names, _ := r.fs.List(parent)
+	for _, name := range names {
+		if !strings.HasPrefix(name, r.fs.PathBase(r.cfg.Dir)+asideMark) {
+			continue
+		}
+		folder, size := r.fs.PathJoin(parent, name), int64(0)
+		files, _ := r.fs.List(folder)
+		for _, file := range files {
+			if info, err := r.fs.Stat(r.fs.PathJoin(folder, file)); err == nil {
+				size += info.Size()
+			}
+		}
+		folders, largest = append(folders, folder), max(largest, size)
+	}
+	return folders, largest
 }
 
 // spared reports whether some member says that a majority has its state without this one.

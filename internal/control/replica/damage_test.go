@@ -1,16 +1,19 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -167,5 +170,64 @@ func TestAMemberWithATornFileLeadsWithEveryCommand(t *testing.T) {
 				return nil
 			}))
 		})
+	}
+}
+
+type crampedFS struct{ vfs.FS }
+
+func (crampedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 1}, nil
+}
+
+func TestADamagedStateGivesWayToItsReplacementOnASmallDisk(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	g.awaitLength(g.append(100))
+	m := g.followers()[0]
+	m.halt()
+	m.rot("MANIFEST-*")
+	m.fs = crampedFS{m.fs}
+	m.begin()
+	waittest.Until(t, "it is removed", func() bool {
+		aside, _ := filepath.Glob(m.cfg.Dir + ".damaged-*")
+		return len(aside) == 0
+	})
+	g.awaitVoters(3)
+}
+
+type poisoned struct{ *journal }
+
+func (p poisoned) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
+	result, err := p.journal.Apply(b, now, cmd)
+	if p.length.Load() == 3 {
+		panic("a slip")
+	}
+	return result, err
+}
+
+func TestAReplayNamesAnEntryThatPanicsAndGetsAllBeforeIt(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, nil)
+	g.append(1)
+	var state bytes.Buffer
+	m := g.leader()
+	at := m.Mark()
+	check(t, m.Export(&state))
+	for range 3 {
+		g.append(1)
+	}
+	replay := func(before uint64) (uint64, error) {
+		j := poisoned{new(journal)}
+		_, err := Replay(Config{Dir: t.TempDir(), Machines: map[byte]Machine{'j': j}, Before: before}, bytes.NewReader(state.Bytes()),
+			func(yield func([]*Entry, error) bool) { yield(m.After(at.Term, at.Index, math.MaxUint64)) }, io.Discard)
+		return j.length.Load(), err
+	}
+	_, err := replay(0)
+	poison, named := errors.AsType[*Poison](err)
+	if !named {
+		t.Fatalf("the replay gave %v", err)
+	}
+	if n, err := replay(poison.Index); n != 2 || err != nil {
+		t.Errorf("before it there are %d commands: %v", n, err)
 	}
 }

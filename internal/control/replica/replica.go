@@ -93,6 +93,7 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 	r.do(func() {
 		r.users.Go(r.tick)
 		r.users.Go(r.verify)
+		r.users.Go(r.makeRoom)
 	})
 	return r, nil
 }

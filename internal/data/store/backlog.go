@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -49,9 +50,18 @@ func (b *backlog) add(e entry) {
 		return
 	}
 	if old != nil {
-		e.lack, e.tries = max(e.lack, old.lack), old.tries
+		e.lack, e.tries, e.owner = max(e.lack, old.lack), old.tries, cmp.Or(e.owner, old.owner)
 	}
 	b.put(e.id, &e)
+}
+
+// disown is for an upload that has got its receipts. A repair of it now makes up for a loss, and is not rationed.
+func (b *backlog) disown(id packs.ID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.entries[id]; old != nil && old.owner != "" {
+		b.put(id, &entry{id: id, lack: old.lack})
+	}
 }
 
 // settle replaces an entry that was taken with what its repair found, which is nil if it needs no more.

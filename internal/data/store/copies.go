@@ -79,10 +79,12 @@ func (s *server) secondCopy(ctx context.Context, c shipment) (string, error) {
 // send returns the receipt of a peer or, if that one is late, of a faster one of the others.
 func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []*api.Node) (string, error) {
 	var raced atomic.Bool
+	ctx, resort := s.newResort(ctx, c, peer)
 	receipt, err := s.racer.Race(ctx, storeclient.Transfer{
 		From: s.Region, Size: c.size, Token: s.Token(auth.Store), Patience: s.patience(), LateAfter: storeclient.LateAfter(s.patience()),
 		Send: func(ctx context.Context, to *api.Node, progress *storeclient.Progress) ([]byte, error) {
 			raced.CompareAndSwap(false, to != peer)
+			resort.watch(progress)
 			receipt, err := s.sendTo(ctx, c, to, progress)
 			return []byte(receipt), err
 		},
@@ -90,7 +92,7 @@ func (s *server) send(ctx context.Context, c shipment, peer *api.Node, others []
 	if raced.Load() {
 		s.countLater(c.id)
 	}
-	return string(receipt), err
+	return resort.end(string(receipt), err)
 }
 
 // countLater has an object's copies counted once those that are on their way have landed, since it may have too many.
@@ -104,6 +106,9 @@ func (s *server) sendTo(ctx context.Context, c shipment, peer *api.Node, progres
 	progress.Aside(func() { body, err = c.open() })
 	if err != nil {
 		return "", err
+	}
+	if placement.Apart([]*api.Node{s.self(), peer}) {
+		body = readCloser{io.TeeReader(body, &s.leftSite), body}
 	}
 	id, mode := c.id, c.mode
 	path := copyPath + storeclient.Query(id.Key, id.Hash)

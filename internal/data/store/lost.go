@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/data/placement"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
@@ -39,7 +41,7 @@ func (s *server) watchDamage(ctx context.Context) error {
 }
 
 // findLost has the other stores replace the copies that were bad here, and notes the objects that none has. The bad
-// bytes are kept until the object has been replaced here or is on two other stores, since one other copy may be bad too.
+// bytes are kept until the object has been replaced here or two other stores have read theirs, since one other copy may be bad too.
 // Until then they are read again each time, since what failed may have been only the reading.
 func (s *server) findLost(ctx context.Context) error {
 	if !s.caughtUp.Load() {
@@ -56,16 +58,11 @@ func (s *server) findLost(ctx context.Context) error {
 		found.asked = len(answers)
 		for i, id := range ids {
 			here, failure := s.has(id)
-			elsewhere, staying := 0, 0
-			for _, peer := range others {
-				if answer, ok := answers[peer.GetName()]; ok && answer.Has[i] {
-					elsewhere++
-					if !peer.GetDraining() {
-						staying++
-					}
-				}
-			}
-			if here || staying >= 2 {
+			elsewhere := slices.DeleteFunc(slices.Clone(others), func(peer *api.Node) bool {
+				answer, ok := answers[peer.GetName()]
+				return !ok || !answer.Has[i]
+			})
+			if here || s.wholeOnTwo(ctx, placement.Staying(elsewhere), id) {
 				err = errors.Join(err, s.disk.Forget(id))
 				continue
 			}
@@ -73,7 +70,7 @@ func (s *server) findLost(ctx context.Context) error {
 			switch {
 			case recovered:
 				s.backlog.add(entry{id: id, lack: unknown})
-			case elsewhere > 0:
+			case len(elsewhere) > 0:
 				found.single = append(found.single, id)
 			default:
 				found.lost = append(found.lost, id)
@@ -85,6 +82,14 @@ func (s *server) findLost(ctx context.Context) error {
 		s.Log.Error("objects have no good copy", "objects", storeclient.Keys(found.lost))
 	}
 	return err
+}
+
+func (s *server) wholeOnTwo(ctx context.Context, holders []*api.Node, id packs.ID) bool {
+	whole := 0
+	for ; whole < placement.Least && whole+len(holders) >= placement.Least; holders = holders[1:] {
+		whole += len(s.client.Verify(ctx, s.Token(auth.Store), holders[0], []packs.ID{id}))
+	}
+	return whole == placement.Least
 }
 
 func (d *damage) problem() string {

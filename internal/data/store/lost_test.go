@@ -10,9 +10,12 @@ import (
 	"sync"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -28,7 +31,7 @@ func TestAnObjectThatWasDeletedBeforeACrashIsNotReportedLost(t *testing.T) {
 	}
 	g.logTombstone(deleted)
 
-	s := &server{racer: storeclient.NewRacer(nil, nil), Node: g.stores[0].Node, peers: g.raw, client: g.client}
+	s := &server{racer: storeclient.NewRacer(nil, nil), Node: g.stores[0].Node, tail: new(tail.Server), peers: g.raw, client: g.client}
 	dir := filepath.Join(s.Dir, "objects")
 	check(t, os.RemoveAll(filepath.Join(dir, "packs")))
 	var err error
@@ -59,4 +62,27 @@ func TestAnObjectThatWasDeletedBeforeACrashIsNotReportedLost(t *testing.T) {
 	if strings.Contains(got, deleted) || !strings.Contains(got, lost) {
 		t.Errorf("%s was deleted and %s lost, and the store says: %s", deleted, lost, got)
 	}
+}
+
+// The copy here only could not be read for a while. Two other stores list theirs, which are rotten.
+func TestADroppedCopyIsKeptUntilTwoOthersHaveBeenRead(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 3600, Copies: 3}, anyAddress, patient(Config{ScrubRate: 1}), "s0", "s1", "s2")
+	const object = "task/1/0/1/"
+	files := parceltest.Files{"result": parceltest.Noise(object, 2*scrubBurst)} // more than the scrub will ever get through
+	stored, err := g.put(object, files.Parcel(t))
+	check(t, err)
+	g.awaitCopies(3, []*api.Stored{stored})
+	g.stores[0].stop()
+	for _, other := range g.stores[1:] {
+		parceltest.Flip(t, other.Dir, files["result"])
+	}
+	s, id := &server{Node: g.stores[0].Node, client: g.client}, packs.ID{Key: object, Hash: parcel.HashFrom(stored.ManifestHash)}
+	s.caughtUp.Store(true)
+	s.disk, err = packs.Open(packs.Config{Dir: filepath.Join(s.Dir, objectsFolder), Log: s.Log})
+	check(t, err)
+	defer s.disk.Close()
+	dir := filepath.Join(s.Dir, objectsFolder, "packs")
+	check(t, errors.Join(os.Rename(dir, dir+".away"), s.verify(t.Context(), id), os.Rename(dir+".away", dir), s.findLost(t.Context())))
+	check(t, s.disk.Check(id, unpaced))
 }

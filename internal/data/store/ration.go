@@ -16,7 +16,8 @@ import (
 // as much, so that users are held, and told why, before their finished jobs have to wait.
 const rationMultiple = 2 * api.RoomMultiple
 
-// A ration knows, for each user, bytes that the store surely holds or is receiving. It starts from nothing, and takes whatever is deleted off every user's.
+// A ration knows, for each user, bytes that the store surely holds or is receiving. It takes whatever is deleted off every user's.
+// The rest could be anybody's, so it counts against whoever has taken more than is left.
 type ration struct {
 	mu      sync.Mutex
 	taken   map[string]int64
@@ -35,7 +36,15 @@ func (r *ration) take(user string, size int64, measure func() (packs.Usage, erro
 		}
 		r.removed = usage.Removed
 	}
-	if had := r.taken[user]; had > 0 && (had+size)/rationMultiple > usage.Free-max(usage.Arriving, r.pending)-size && size <= usage.Free {
+	had, left := r.taken[user], usage.Free-max(usage.Arriving, r.pending)-size
+	if had+size > left {
+		unknown := usage.Bytes + r.pending
+		for _, known := range r.taken {
+			unknown -= known
+		}
+		had += max(unknown, 0)
+	}
+	if had > 0 && (had+size)/rationMultiple > left && size <= usage.Free {
 		return false
 	}
 	r.add(user, size)

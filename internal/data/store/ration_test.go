@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,14 +11,16 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
 
 func TestAFirstWaveOfLargeOutputsLeavesRoomForOtherUsers(t *testing.T) {
 	t.Parallel()
 	const capacity, large = 10_000_000, 40_000
-	g := newGrid(t, patient(Config{Capacity: capacity}), "s0", "s1")
-	waittest.Until(t, "the first surveys", g.surveyed) // whose repairs are not rationed
+	g := newGrid(t, Config{Capacity: capacity}, "s0", "s1")
 	g.client.GiveUpAfter = 0
 	put := func(ctx context.Context, user string, job, size int) error {
 		object := fmt.Sprintf("task/%s/%d/1/", user, job)
@@ -48,4 +51,45 @@ func TestAFirstWaveOfLargeOutputsLeavesRoomForOtherUsers(t *testing.T) {
 	}
 	g.logTombstone("task/large0/")
 	wave.Wait()
+}
+
+func TestARestartDoesNotGiveAUserTheLastRoom(t *testing.T) {
+	const size = 1_000_000
+	usage := packs.Usage{Bytes: 48_000_000, Free: 12_000_000}
+	measure := func() (packs.Usage, error) { return usage, nil }
+	for range 3 {
+		for r := new(ration); usage.Free >= size && r.take("large", size, measure); r.settle("large", size, true) {
+			usage.Bytes, usage.Free = usage.Bytes+size, usage.Free-size
+		}
+	}
+	if usage.Free < size || !new(ration).take("small", size/10, measure) {
+		t.Errorf("%d bytes are left, and none for another user", usage.Free)
+	}
+}
+
+// The second store refuses an upload by its ration, so the first has a single copy, with no receipt. A survey then comes upon it.
+func TestASurveyDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, patient(Config{Capacity: 1_000_000}), "s0", "s1")
+	first := g.stores[0]
+	first.stop()
+	g.cfg.Capacity = 0
+	g.start(first)
+	waittest.Until(t, "the first surveys", g.surveyed)
+	upload := func(object string, size int) error {
+		p := parceltest.Files{"f": parceltest.Noise(object, size)}.Parcel(t)
+		_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPut, Address: first.Address, Token: g.capability(&api.Claims{WriteObject: object, Owner: "large"}),
+			Path: storeclient.ObjectPath + storeclient.Query(object, p.Hash), Body: p.Open(), Size: p.Size}, time.Minute)
+		return err
+	}
+	check(t, upload("task/1/0/1/", 900_000))
+	if err := upload("task/1/1/1/", 95_000); liveness.Status(err) != http.StatusInsufficientStorage {
+		t.Fatalf("an upload into the last room: %v", err)
+	}
+	_, err := g.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 1, Copies: 3}}}) // which starts a survey
+	check(t, err)
+	waittest.Until(t, "the survey", func() bool { s := g.inspect("", false)[first.Name].Standing; return s != nil && s.Copies == 3 })
+	if free := g.standingOf(g.stores[1]).GetFreeBytes(); free < 95_000 {
+		t.Errorf("%d bytes are left for other users", free)
+	}
 }

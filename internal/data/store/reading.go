@@ -109,6 +109,9 @@ func (s *server) readAll(ctx context.Context) error {
 	if err := s.disk.Probe(); err != nil {
 		return err
 	}
+	if err := s.tail.Verify(ctx); err != nil {
+		return err
+	}
 	for after := (packs.ID{}); ; {
 		objects, err := s.disk.List(after, surveyBatch)
 		if err != nil || len(objects) == 0 {

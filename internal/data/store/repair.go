@@ -253,9 +253,7 @@ func (r repair) wants(holders, stores []*api.Node) bool {
 func (r repair) mend(ctx context.Context, id packs.ID, holders []*api.Node) *entry {
 	var failure error
 	known := r.backlog.entry(id)
-	if !r.verifies { // a survey may be making up for a loss
-		ctx = context.WithValue(ctx, ownerKey{}, known.owner)
-	}
+	ctx = context.WithValue(ctx, ownerKey{}, known.owner)
 	peers, furthest := r.racer.Paces.Prefer(r.partners(id.Key), outlier.Slow, r.standsIn), placement.Foreign
 	for i, peer := range peers {
 		name, distance := peer.GetName(), placement.To(peer, r.Region)

@@ -70,6 +70,7 @@ type server struct {
 	surveyed  atomic.Pointer[view] // of the last survey to end
 	surveys   atomic.Uint64        // begun
 	greetings greetings
+	leftSite  tally // bytes sent to stores at other sites
 	ration    ration
 	backlog   backlog
 	uploading uploading
@@ -169,7 +170,7 @@ func (s *server) status() *api.NodeStatus {
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
-	status.Problems, status.FindsSlow = append(status.Problems, s.diskProblems()...), s.racer.Paces.Outliers()
+	status.Problems, status.FindsSlow = slices.Concat(status.Problems, s.diskProblems(), s.tail.Problems()), s.racer.Paces.Outliers()
 	if n := lacking[secondSite]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}

@@ -75,7 +75,7 @@ func (r *Racer) Race(ctx context.Context, t Transfer, store *api.Node, others []
 			go r.resample(t, other)
 		}
 	}
-	return (&race{Racer: r, Transfer: t, store: store, progress: newProgress()}).run(ctx, others)
+	return (&race{Racer: r, Transfer: t, store: store, progress: NewProgress()}).run(ctx, others)
 }
 
 func (t Transfer) rank(store *api.Node) int { return int(placement.To(store, t.From)) }
@@ -248,7 +248,7 @@ func secondsLeft(size, sample, read int64, took, idle time.Duration) float64 {
 func (r *race) rival(ctx context.Context, other *api.Node, others []*api.Node) ([]byte, error) {
 	ctx, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	second := &race{Racer: r.Racer, Transfer: r.Transfer, store: other, progress: newProgress()}
+	second := &race{Racer: r.Racer, Transfer: r.Transfer, store: other, progress: NewProgress()}
 	go func() {
 		defer giveUp()
 		for {
@@ -279,7 +279,14 @@ type Progress struct {
 	reading bool
 }
 
-func newProgress() *Progress { return &Progress{since: time.Now()} }
+// NewProgress is that of a transfer that begins now.
+func NewProgress() *Progress { return &Progress{since: time.Now()} }
+
+// Took is how long the transfer has waited for its store.
+func (p *Progress) Took() time.Duration {
+	_, took := p.state()
+	return took
+}
 
 func (p *Progress) state() (read int64, took time.Duration) {
 	p.mu.Lock()

@@ -46,8 +46,12 @@ func (cs *calls) settle(ctx context.Context) (led bool) {
 			return true
 		}
 	}
+	cs.hangUp()
+	return false
+}
+
+func (cs *calls) hangUp() {
 	for _, c := range cs.list() {
 		c.hangUp()
 	}
-	return false
 }

@@ -1,6 +1,7 @@
 package tail
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // A folder has the state, as TailParts, and numbered segments with the TailAppends in the order in which they were taken.
@@ -116,7 +118,11 @@ func (d *Disk) Close() {
 }
 
 // Standing describes what is held.
-func (d *Disk) Standing() *api.TailStanding { return d.chain.Standing() }
+func (d *Disk) Standing() *api.TailStanding {
+	s := d.chain.Standing()
+	s.Damaged = s.Base == nil && (d.stateSize > 0 || slices.ContainsFunc(d.segments, func(s segment) bool { return s.top != nil }))
+	return s
+}
 
 func (d *Disk) entriesSize() (size int64) {
 	for _, s := range d.segments {
@@ -267,7 +273,25 @@ func Receive(files vfs.FS, dir string, next func() (*api.TailPart, error)) (head
 			return nil, err
 		}
 	}
-	return head, f.Sync()
+	if err := f.Sync(); err != nil {
+		return nil, err
+	}
+	return head, readBack(files, path)
+}
+
+// readBack fails unless a state is whole, since the last one is about to go.
+func readBack(files vfs.FS, path string) error {
+	f, err := files.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	pebbleio.Uncache(f, 0, 0)
+	whole := false
+	if err := eachRecord(f, func(p *api.TailPart) bool { whole = p.End; return true }); err != nil || !whole {
+		return cmp.Or(err, errDamaged)
+	}
+	return nil
 }
 
 // Rebase puts the state that Receive has synced in the place of the last.
@@ -320,6 +344,7 @@ func (d *Disk) Read() (*Reading, error) {
 			r.Close()
 			return nil, err
 		}
+		pebbleio.Uncache(f, 0, 0)
 		r.files = append(r.files, f)
 	}
 	return r, nil

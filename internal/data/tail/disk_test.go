@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -199,5 +200,28 @@ func TestAppendsThatFailLeaveNothing(t *testing.T) {
 	f.reopen()
 	if after, _ := f.files(); len(after) != len(before) || f.Standing().GetLast().GetIndex() != f.last {
 		t.Errorf("it has %v and the files %v", f.Standing(), after)
+	}
+}
+
+// A spoiler flips a bit of each write.
+type spoiler struct{ vfs.FS }
+
+type spoiledFile struct{ vfs.File }
+
+func (s spoiler) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := s.FS.Create(name, c)
+	return spoiledFile{f}, err
+}
+
+func (f spoiledFile) Write(p []byte) (int, error) {
+	spoiled := slices.Clone(p)
+	spoiled[len(p)-1] ^= 1
+	return f.File.Write(spoiled)
+}
+
+func TestAStateThatDoesNotReadBackReplacesNone(t *testing.T) {
+	part := &api.TailPart{Standing: &api.TailStanding{Base: &api.TailPoint{Index: 1}}, End: true}
+	if _, err := Receive(spoiler{vfs.NewMem()}, "", func() (*api.TailPart, error) { return part, nil }); !errors.Is(err, errDamaged) {
+		t.Errorf("receiving it gave %v", err)
 	}
 }

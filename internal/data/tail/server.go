@@ -22,8 +22,8 @@ import (
 // Folder is where a store keeps the tail.
 const Folder = "tail"
 
-// rebaseSilence keeps a leader that has frozen halfway through a state from keeping its successor's out.
-const rebaseSilence = 10 * time.Second
+// RebaseSilence keeps a leader that has frozen halfway through a state from keeping its successor's out.
+const RebaseSilence = 30 * time.Second
 
 // A Server answers the Tail service.
 type Server struct {
@@ -34,9 +34,10 @@ type Server struct {
 	// These are locks that a caller can give up on, or calls would pile up behind a disk that hangs.
 	using, receiving chan struct{}
 
-	disk     *Disk // nil until it is needed, and after an error
-	headroom atomic.Int64
-	calls    calls
+	disk      *Disk // nil until it is needed, and after an error
+	headroom  atomic.Int64
+	damagedAt atomic.Pointer[time.Time]
+	calls     calls
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -45,17 +46,11 @@ func Mount(n *node.Node) *Server {
 	path, h := api.NewTailHandler(s, connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(MaxMessage))
 	n.Handle(path, h, auth.Store, api.Role_ROLE_MATCHMAKER)
 	n.Handle(api.TailRebaseProcedure, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		r.Body = io.NopCloser(node.Unstalled(w, r, rebaseSilence))
+		r.Body = io.NopCloser(node.Unstalled(w, r, RebaseSilence))
 		h.ServeHTTP(w, r)
 	}), auth.Store, api.Role_ROLE_MATCHMAKER)
 	for _, procedure := range []string{api.TailLookProcedure, api.TailFetchProcedure} {
-		n.Mux.HandleFunc(procedure, func(w http.ResponseWriter, r *http.Request) {
-			if err := n.Authority().CheckPass(auth.Bearer(r)); err != nil {
-				http.Error(w, err.Error(), http.StatusUnauthorized)
-				return
-			}
-			h.ServeHTTP(w, r)
-		})
+		n.Mux.Handle(procedure, n.WithPass(auth.CA.CheckPass, h))
 	}
 	return s
 }
@@ -123,6 +118,7 @@ func (s *Server) read(ctx context.Context, give func(*api.TailPart) error) (err 
 	}
 	if errors.Is(err, errDamaged) {
 		s.node.Log.Error("this store's copy of the matchmakers' log is damaged, and is dropped; check its disk")
+		defer s.calls.hangUp() // so that the leader counts on it no longer
 		return errors.Join(err, s.use(ctx, func(d *Disk) error { d.Drop(r.Standing().Base); return nil }))
 	}
 	return err
@@ -208,12 +204,30 @@ func (s *Server) Rebase(ctx context.Context, in *connect.ClientStream[api.TailPa
 	return new(api.TailAck), s.use(ctx, func(d *Disk) error { return d.Rebase(head) })
 }
 
+// Verify returns nil once all that is kept has been read, and is whole or is no longer counted.
+func (s *Server) Verify(ctx context.Context) error {
+	err := s.read(ctx, func(*api.TailPart) error { return ctx.Err() })
+	if errors.Is(err, errDamaged) {
+		s.damagedAt.Store(new(time.Now()))
+		return nil
+	}
+	return err
+}
+
+// Problems names damage for as long as the leader may need to notice that this store has dropped its log.
+func (s *Server) Problems() []string {
+	if at := s.damagedAt.Load(); at == nil || time.Since(*at) > SettleTime {
+		return nil
+	}
+	return []string{"its copy of the matchmakers' log was damaged, and is being replaced: check its disk"}
+}
+
 // Run reads all that is kept, at once and then from time to time, until ctx ends. A restore must not be the first to find damage.
 func (s *Server) Run(ctx context.Context) error {
 	const leases, idle = 10, 100
 	for {
 		began := time.Now()
-		if err := s.read(ctx, func(*api.TailPart) error { return ctx.Err() }); err != nil && ctx.Err() == nil {
+		if err := s.Verify(ctx); err != nil && ctx.Err() == nil {
 			s.node.Log.Warn("could not read this store's copy of the matchmakers' log", "error", err)
 		}
 		select {

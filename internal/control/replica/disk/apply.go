@@ -30,14 +30,14 @@ func (d *Disk) Apply(a *core.Apply) (*core.Applied, []core.Outcome, error) {
 }
 
 // Salvage exports the state of a member that is not running, with every entry of
-// its log applied, since any of them may have been acknowledged. The disk is not changed.
-func (d *Disk) Salvage(w io.Writer) error {
+// its log applied, since any of them may have been acknowledged, or all before an index that is not 0. The disk is not changed.
+func (d *Disk) Salvage(w io.Writer, before uint64) error {
 	saved, err := d.Load()
 	if err != nil || saved.Applied == nil {
 		return cmp.Or(err, fmt.Errorf("%s holds no matchmaker's state", d.cfg.Dir))
 	}
 	rest := &core.Apply{After: saved.Applied}
-	if err := d.scan(saved.Applied.Position.Index+1, 1<<63, func(e *pb.Entry) { rest.Entries = append(rest.Entries, e) }); err != nil {
+	if err := d.scan(saved.Applied.Position.Index+1, cmp.Or(before, 1<<63), func(e *pb.Entry) { rest.Entries = append(rest.Entries, e) }); err != nil {
 		return err
 	}
 	b := d.db.NewIndexedBatch()
@@ -72,7 +72,7 @@ func (d *Disk) applyTo(b *pebble.Batch, a *core.Apply) (*core.Applied, []core.Ou
 				break
 			}
 			outcome := core.Outcome{Term: e.GetTerm(), Serial: batch.Serial}
-			outcome.Results, err = d.run(b, state, batch)
+			outcome.Results, err = d.runEntry(e.GetIndex(), b, state, batch)
 			outcomes = append(outcomes, outcome)
 		}
 		if err != nil {
@@ -80,6 +80,25 @@ func (d *Disk) applyTo(b *pebble.Batch, a *core.Apply) (*core.Applied, []core.Ou
 		}
 	}
 	return state, outcomes, nil
+}
+
+// A Poison is what Apply panics with when a machine has panicked. The machines are then half changed.
+type Poison struct { //nolint:errname // It is named for the entry.
+	Index uint64
+	Cause any
+}
+
+func (p *Poison) Error() string {
+	return fmt.Sprintf("entry %d of the log makes tess panic: %v", p.Index, p.Cause)
+}
+
+func (d *Disk) runEntry(index uint64, b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			panic(&Poison{index, cause})
+		}
+	}()
+	return d.run(b, state, batch)
 }
 
 func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {

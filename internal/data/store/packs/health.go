@@ -87,7 +87,7 @@ func (s *Store) writeAndRead(path string, data []byte) error {
 	if err := s.cfg.Sync(f); err != nil {
 		return err
 	}
-	uncache(f, 0, 0)
+	pebbleio.Uncache(f, 0, 0)
 	back := make([]byte, len(data))
 	if _, err := f.ReadAt(back, 0); err != nil {
 		return err

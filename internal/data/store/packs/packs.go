@@ -224,7 +224,7 @@ func (s *Store) verify(o Object, wrap func(io.Reader) io.Reader) error {
 		return err
 	}
 	defer pack.Close()
-	uncache(pack, o.offset, o.Size)
+	pebbleio.Uncache(pack, o.offset, o.Size)
 	return parcel.Verify(wrap(s.section(pack, o)), o.Hash)
 }
 

@@ -1,0 +1,143 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/tail"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/bugtest"
+)
+
+const nothingLost = "nothing that anybody was told is lost"
+
+func rotLog(t *testing.T, g *gridtest.Grid, store string) {
+	dir := filepath.Join(g.Process(store).Dir, tail.Folder)
+	state := must(os.ReadFile(filepath.Join(dir, "state.v1")))
+	state[len(state)/2] ^= 1
+	g.Write(dir, "state.v1", state)
+}
+
+func startCentre(t *testing.T) *gridtest.Grid {
+	g := gridtest.PrepareCentre(t, 3, 3)
+	startAll(t, g)
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	return g
+}
+
+func TestTheDeepCheckPassesOnlyOnceARottenLogIsReplaced(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	task := g.Run("submit", "--name", "precious", "--", "true")
+	g.Run("cancel", task)
+	for _, store := range named(g, "store") {
+		rotLog(t, g, store)
+		g.Eventually("the deep check passes", func() bool { _, _, code := g.Try("grid", "--check", "--deep"); return code == 0 })
+	}
+	restoreFrom(t, g, "b")
+	checkPrecious(t, g, task)
+}
+
+func TestARestoreCountsAStoreWithNoLogLeftAsLost(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	stores := named(g, "store")
+	g.Kill(stores[2])
+	g.Run("submit", "--", "true")
+	wipe(t, g, append(named(g, "matchmaker"), stores[0])...)
+	rotLog(t, g, stores[1])
+	startNodes(t, g, stores[2])
+	g.Eventually("it is restored", func() bool { // the first try finds the damage
+		_, said, code := g.Try(restoreInto(g, "b", "--without", stores[0])...)
+		if strings.Contains(said, nothingLost) {
+			t.Fatalf("with a task forgotten it says: %s", said)
+		}
+		return code == 0
+	})
+}
+
+func TestAnAdminIsToldOfAChangeThatTheStoresLack(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	for _, down := range []bool{false, true} {
+		if _, said, code := g.Try("admin", "key", "rotate"); code != 0 || strings.Contains(said, "a restore would forget") != down {
+			t.Errorf("with the stores down: %t, it exits %d: %s", down, code, said)
+		}
+		wipe(t, g, named(g, "store")...)
+	}
+}
+
+func TestARestoreThatWasKilledOrCouldNotSaveCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	members, store := named(g, "matchmaker"), named(g, "store")[0]
+	wipe(t, g, members...)
+	g.Kill(store)
+	waiting := g.Command(t.Context(), restoreInto(g, "b", "--timeout", "1h")...)
+	must(0, waiting.Start())
+	g.Eventually("it has begun", func() bool { return len(must(filepath.Glob(g.Process(members[0]).Dir+"/*/state*"))) > 0 })
+	must(0, waiting.Process.Kill())
+	_ = waiting.Wait() // which says that it was killed
+	startNodes(t, g, store)
+	refuses(t, g, "missing/admin.yaml", restoreInto(g, "b", "--save", "missing/admin.yaml")...)
+	g.Run(restoreInto(g, "b")...)
+}
+
+func TestARestoreWaitsForStoresThatOnlyOtherServersKnow(t *testing.T) {
+	t.Parallel()
+	c := newChurn(t, 0)
+	g, old, added := c.Grid, slices.Clone(c.listed), slices.Clone(c.spare[:2])
+	for _, name := range old {
+		g.Kill(name)
+	}
+	startNodes(t, g, added...)
+	task := g.Run("submit", "--name", "precious", "--wait", "--", "true")
+	wipe(t, g, named(g, "matchmaker")...)
+	for _, name := range added {
+		g.Kill(name)
+	}
+	startNodes(t, g, old...)
+	refuses(t, g, added[0], restoreInto(g, "b", "--timeout", "2s")...)
+	startNodes(t, g, added...)
+	restoreFrom(t, g, "b")
+	checkPrecious(t, g, task)
+}
+
+func TestARestoreWithNoWitnessOfNewerStores(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 3, 4)
+	members, old, added := named(g, "matchmaker"), named(g, "store")[:2], named(g, "store")[2:]
+	startNodes(t, g, slices.Concat(members, old)...)
+	g.Eventually("both have joined", func() bool {
+		out, _, _ := g.Try("grid")
+		return strings.Contains(out, old[0]) && strings.Contains(out, old[1])
+	})
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	for _, name := range old {
+		g.Kill(name)
+	}
+	startNodes(t, g, added...)
+	g.Run("submit", "--", "true")
+	wipe(t, g, slices.Concat(members, added)...)
+	startNodes(t, g, old...)
+	_, said, _ := g.Try(restoreInto(g, "b")...)
+	bugtest.Shows(t, strings.Contains(said, nothingLost), "3113: a restore that nobody tells of newer stores forgets a task, and vouches for all", said)
+}
+
+func TestANewLeaderAnswersReadsWithOneStoreUp(t *testing.T) {
+	t.Parallel()
+	g := startCentre(t)
+	for _, name := range named(g, "store")[1:] {
+		g.Kill(name)
+	}
+	g.Kill(must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetLeader())
+	awaitRefusal(t, g, "until two stores have a copy")
+	_, err := g.Admin.WithPatience(0).Tasks.ListTasks(t.Context(), new(api.ListTasksRequest))
+	bugtest.Shows(t, err != nil, "2392: users cannot read the queue", err)
+}

@@ -1,0 +1,43 @@
+package auth
+
+import (
+	"crypto"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/base64"
+	"fmt"
+)
+
+// rollText is signed for servers that must not be shown the Pass, since they could then show it to the stores.
+const rollText = "tess: may ask which stores there are"
+
+// RollPass returns what lets its bearer ask any server for its list of stores. It outlasts every key, as a backup must.
+func (ca CA) RollPass() (string, error) { return ca.signText(rollText) }
+
+// CheckRollPass needs only the authority's certificate.
+func (ca CA) CheckRollPass(pass string) error { return ca.checkText(rollText, pass) }
+
+func (ca CA) signText(text string) (string, error) {
+	key, err := x509.ParsePKCS8PrivateKey(ca.Key)
+	if err != nil {
+		return "", fmt.Errorf("read the authority's key: %w", err)
+	}
+	signer, ok := key.(crypto.Signer)
+	if !ok {
+		return "", fmt.Errorf("the authority's key is a %T, which cannot sign", key)
+	}
+	signature, err := crypto.SignMessage(signer, rand.Reader, []byte(text), crypto.SHA256)
+	return base64.RawURLEncoding.EncodeToString(signature), err
+}
+
+func (ca CA) checkText(text, pass string) error {
+	root, err := x509.ParseCertificate(ca.Certificate)
+	if err != nil {
+		return err
+	}
+	signature, err := base64.RawURLEncoding.DecodeString(pass)
+	if err != nil || root.CheckSignature(x509.ECDSAWithSHA256, []byte(text), signature) != nil {
+		return ErrBadToken
+	}
+	return nil
+}
