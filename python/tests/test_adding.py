@@ -1,6 +1,8 @@
 """The default reduce adds or joins, and refuses what could be meant either way."""
 
 import collections
+import functools
+import pickle
 
 import awkward as ak
 import numpy as np
@@ -57,3 +59,86 @@ def test_arrays_are_never_stretched_to_fit(a, b):
 def test_one_range_is_enough_to_refuse(value, said):
     with pytest.raises(TypeError, match=said):
         list(adding.shapes(value))
+
+
+@pytest.mark.parametrize("kind", [np.array, ak.Array])
+def test_edges_are_refused_wherever_their_counts_are(kind):
+    counts, edges = kind([5, 1, 2]), kind([0.0, 1, 2, 3])
+    for result in ({"counts": counts, "edges": edges}, {"counts": {"up": counts}, "edges": edges}):
+        with pytest.raises(TypeError, match=r"result\['edges'\], the edges"):
+            adding.add(result, result)
+
+
+@pytest.mark.parametrize("kind", [ak.Array, lambda values: ak.Array(values).to_numpy()])
+def test_a_missing_number_is_left_out(kind):
+    assert adding.add(kind([1, None, 3, None]), kind([1, 2, None, None])).tolist() == [2, 2, 3, None]
+    assert adding.add(kind([1, 2]), kind([1, None])).tolist() == [2, 2]
+    assert adding.add(np.ma.masked, 2.0) == adding.add(2.0, np.ma.masked) == 2
+
+
+@pytest.mark.parametrize(
+    "value", [True, np.True_, np.ones(2, bool), ak.Array([True]), np.array(["a"]), np.array([1, "a"], object)]
+)
+def test_booleans_and_texts_are_not_added(value):
+    with pytest.raises(TypeError, match=r"result\['x'\], (a boolean|an array with texts).*reduce="):
+        adding.add({"x": value}, {"x": value})
+
+
+def test_a_narrow_integer_does_not_wrap_round():
+    assert adding.add(np.full(2, 200, "u1"), np.full(2, 100, "u1")).tolist() == [300, 300]
+    assert adding.add(np.int32(2**31 - 1), np.int32(1)) == 2**31
+    assert adding.add(np.ones(2, "i4"), np.ones(2, "i4")).dtype == "i4"
+
+
+@pytest.fixture
+def root():
+    (root := pytest.importorskip("ROOT")).TH1.AddDirectory(False)
+    yield root
+    root.TH1.AddDirectory(True)
+
+
+def filled(histogram, *entries):
+    for entry in entries:
+        histogram.Fill(*entry)
+    return histogram
+
+
+@pytest.mark.parametrize(("kind", "contents"), [("TProfile", [10, 20, 30, 40]), ("TH1D", [20, 20, 60, 40])])
+def test_labelled_bins_are_joined_by_label(root, kind, contents):
+    means = dict(zip("ABCD", (10.0, 20.0, 30.0, 40.0), strict=True))
+    ranges = ("", "A", "CB", "", "DA", "C")
+    parts = [filled(getattr(root, kind)("h", "", 4, 0, 4), *((era, means[era]) for era in eras)) for eras in ranges]
+    joined = functools.reduce(adding.add, parts)
+    assert [joined.GetBinContent(joined.GetXaxis().FindFixBin(era)) for era in means] == contents
+
+
+@pytest.mark.parametrize("kind", ["TList", "TObjArray"])
+def test_a_collection_is_joined_by_name(root, kind):
+    parts = [getattr(root, kind)() for _ in range(3)]
+    members = [[filled(root.TH1D(name, "", 2, 0, 2), [1]) for name in names] for names in ("ab", "ba", "ac")]
+    for part, histograms in zip(parts, members, strict=True):
+        for histogram in histograms:
+            part.Add(histogram)
+    joined = pickle.loads(pickle.dumps(functools.reduce(adding.add, parts)))
+    assert {one.GetName(): one.GetEntries() for one in joined} == {"a": 3, "b": 2, "c": 1}
+
+
+def test_an_efficiency_keeps_its_weight(root):
+    joined = adding.add(*(filled(root.TEfficiency("e", "", 1, 0, 1), (passed, 0.5)) for passed in (True, False)))
+    assert (joined.GetEfficiency(1), joined.GetWeight()) == (0.5, 1)
+
+
+def test_other_objects_and_other_bins_of_root_are_refused(root):
+    def sparse(top):
+        return root.THnSparseD("s", "", 1, np.array([2], "i4"), np.zeros(1), np.array([top]))
+
+    unlike = [filled(root.TH1D("h", "", 2, 0, top), [1]) for top in (2, 3.3)]
+    for a, b in (unlike, (sparse(1.0), sparse(2.0)), (root.THStack(), root.THStack()), [root.RVecD([1])] * 2):
+        with pytest.raises(TypeError, match="cannot join result, a "):
+            adding.add(a, b)
+
+
+def test_edges_that_each_range_has_chosen_are_refused():
+    a, b = (dict(zip(("counts", "edges"), np.histogram(x, 4), strict=True)) for x in ([1, 2, 7], [3, 9]))
+    with pytest.raises(TypeError, match="the edges"):
+        adding.add(a, b)

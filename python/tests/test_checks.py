@@ -181,7 +181,8 @@ CASES = {
         r"cannot join result\['edges'\], the edges of",
     ),
     "counts that rise, beside shorter ones": (
-        "fn = lambda events: {'a': np.arange(3.0) * events.number[-1], 'b': np.ones(2), 'c': np.arange(5.0)}",
+        "fn = lambda events: {'a': np.arange(3.0) * events.number[-1], 'b': np.full(2, len(events)),\n"
+        "    'c': np.arange(5.0) * len(events)}",
         r"^gave {'a'",
     ),
     "the last digits": (f"fn = lambda events: len(events) * (1 + 1e-9 * {IS_JOB})", r"^gave 3800.00000\d*$"),
@@ -189,6 +190,16 @@ CASES = {
     "an event more on another processor": (
         f"fn = lambda events: len(events) + {IS_JOB}\nimport tess.witness\ntess.witness.machine = str",
         "^gave 3805$",
+    ),
+    "half a yield on another processor, beside a large count": (
+        f"fn = lambda events: {{'all': len(events), 'signal': len(events) / 99 / (1 + {IS_JOB})}}\n"
+        "import tess.witness\ntess.witness.machine = str",
+        DIFFERS + r"result\['signal'\]",
+    ),
+    "an event in the next bin on another processor": (
+        f"fn = lambda events: np.bincount((events.number.to_numpy() % 1000 == 5) * (1 + {IS_JOB}), minlength=3)\n"
+        "import tess.witness\ntess.witness.machine = str",
+        r"^gave .* is unchecked: .* result\[1\] is 0 in the job",
     ),
     "a slight setting on another processor": (
         "np.setbufsize(8176)\nfn = lambda events: np.getbufsize()\nimport tess.witness\ntess.witness.machine = str",
@@ -262,6 +273,20 @@ CASES = {
         for method in ("fork", "spawn")
     },
 }
+# These count ranges, which the default reduce would refuse.
+for counting in (
+    "a file that comes later",
+    "an event more on another processor",
+    "one that nearly always gives the same",
+    "a function that raises at home",
+    "writes",
+    "a file that is open at home",
+    "a sent file that is edited afterwards",
+    "a cut that is changed afterwards",
+    "a pool that is started by fork",
+    "a pool that is started by spawn",
+):
+    CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
 STILL_OPEN = {
     "a setting that no variable holds": (
         "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",

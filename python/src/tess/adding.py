@@ -2,10 +2,15 @@
 
 import collections
 import copy
-from collections.abc import Iterable, Iterator, Mapping, MutableMapping
+import re
+import sys
+from collections.abc import Iterator, Mapping, MutableMapping
+from contextlib import suppress
 from typing import Any, NoReturn
 
-_PER_EVENT = "to keep a value for each event, return a list, as from .tolist(); to add arrays, give them a fixed shape"
+from tess import rootsums
+
+PER_EVENT = "to keep a value for each event, return a list, as from .tolist(); to add arrays, give them a fixed shape"
 
 
 def _refuse(where: str, what: str) -> NoReturn:
@@ -22,17 +27,75 @@ def _is_by_key(value: object) -> bool:
     return isinstance(value, Mapping) and getattr(type(value), "__add__", None) in (None, collections.Counter.__add__)
 
 
-def _are_edges(a: Any, b: Any, beside: Iterable[Any]) -> bool:
-    """Tell an array that rises, is the same for other events, and is one longer than an axis of another."""
+def _is_awkward(value: object) -> bool:
+    return _is_array(value) and hasattr(type(value), "layout")
+
+
+def _plain(array: Any) -> Any:
+    """Return an awkward array as numpy's, if it is regular."""
+    with suppress(ValueError):
+        return array.to_numpy() if _is_awkward(array) else array
+    return array
+
+
+def _arrays(value: Any) -> Iterator[Any]:
+    if _is_by_key(value):
+        for item in value.values():
+            yield from _arrays(item)
+    elif _is_array(value):
+        yield _plain(value)
+
+
+def _are_edges(a: Any, b: Any, result: Any) -> bool:
+    """Tell an array that rises evenly, or alike for other events, and is one longer than an axis of another."""
+    a, b = _plain(a), _plain(b)
     if not (type(a).__name__ == type(b).__name__ == "ndarray" and a.shape == b.shape and a.ndim == 1 and len(a) > 2):
         return False
-    return (a == b).all() and (a[1:] > a[:-1]).all() and any(len(a) - 1 in getattr(x, "shape", ()) for x in beside)
+    if {a.dtype.kind, b.dtype.kind} - set("iuf") or not (a[1:] > a[:-1]).all():
+        return False
+    widths = [one[1:] - one[:-1] for one in (a, b)]
+    is_even = a.dtype.kind == "f" and len(a) > 4 and all(w.max() - w.min() < 1e-4 * w.max() for w in widths)
+    return (is_even or (a == b).all()) and any(len(a) - 1 in getattr(other, "shape", ()) for other in _arrays(result))
+
+
+def _kinds(value: Any) -> set[str]:
+    """Return numpy's letters for what a value holds: b for booleans, and U for any text."""
+    if isinstance(value, bool):
+        return {"b"}
+    if _is_awkward(value):
+        return {"b"} if re.search(r"\bbool\b", str(value.type)) else set()  # its + refuses texts
+    if not type(value).__module__.startswith(("numpy", "pandas")) or not hasattr(value, "ndim"):
+        return set()
+    kinds = {kind.kind for kind in (value.dtypes if hasattr(type(value), "columns") else [value.dtype])}
+    objects = sys.modules["numpy"].asarray(value).flat if "O" in kinds else ()
+    kinds.update(*({"U"} if isinstance(item, str | bytes) else _kinds(item) for item in objects))
+    return {"U" if kind in "ST" else kind for kind in kinds}
+
+
+def _add_numbers(a: Any, b: Any, where: str) -> Any:
+    """A missing number is left out, as None is, and a narrow integer does not wrap round."""
+    np = sys.modules.get("numpy")
+    if any(_is_awkward(one) and re.search(r"\?|option\[", str(one.type)) for one in (a, b)):
+        if any(_is_awkward(_plain(one)) for one in (a, b)):
+            _refuse(where, "a ragged array with missing values: use ak.fill_none")
+        return sys.modules["awkward"].from_numpy(add(_plain(a), _plain(b), where))
+    if np and (np.ma.isMaskedArray(a) or np.ma.isMaskedArray(b)):
+        if a is np.ma.masked or b is np.ma.masked:
+            return b if a is np.ma.masked else a
+        in_neither = np.ma.getmaskarray(a) & np.ma.getmaskarray(b)
+        return np.ma.array(_add_numbers(np.ma.filled(a, 0), np.ma.filled(b, 0), where), mask=in_neither)
+    x, y = _plain(a), _plain(b)
+    if np and all(isinstance(one, np.ndarray | np.generic) and one.dtype.kind in "iu" for one in (x, y)):
+        narrow = np.result_type(x, y)
+        if narrow.itemsize < 8 and ((wide := np.add(x, y, dtype="int64")) != wide.astype(narrow)).any():
+            return sys.modules["awkward"].from_numpy(wide) if _is_awkward(a) else wide
+    return a + b
 
 
 def _shape(array: Any) -> object:
     if type(array).__module__.startswith("pandas"):  # whose + gives NaN for a label that one side lacks
         return [sorted(map(str, axis)) for axis in array.axes]
-    return getattr(array, "shape", None) if not hasattr(array, "layout") else (len(array),)
+    return (len(array),) if _is_awkward(array := _plain(array)) else getattr(array, "shape", None)
 
 
 def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
@@ -50,29 +113,46 @@ def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
         _refuse(where, f"a {type(value).__name__}, which has no +: give its class __add__")
 
 
+def has_sums(value: Any) -> bool:
+    """Say whether any of a result would be added, and not just collected."""
+    if _is_by_key(value):
+        return any(map(has_sums, value.values()))
+    return type(value) not in (list, set, frozenset, str, bytes, type(None))
+
+
 def refuse_per_event(where: str) -> NoReturn:
-    _refuse(where, f"an array whose shape follows the range's: {_PER_EVENT}")
+    _refuse(where, f"an array whose shape follows the range's: {PER_EVENT}")
 
 
-def add(a: Any, b: Any, where: str = "") -> Any:
-    """Add numbers, histograms and arrays of one shape, add mappings by key, unite sets and join lists."""
+def add(a: Any, b: Any, where: str = "", result: Any = None) -> Any:
+    """Add numbers, histograms and arrays of one shape, add mappings by key, unite sets and join lists.
+
+    `b` lies at `where` in a range's `result`.
+    """
     if a is None or b is None:
         return b if a is None else a
+    if type(a) in (int, float) and type(b) in (int, float):
+        return a + b
     if _is_by_key(a) and _is_by_key(b):
         joined = copy.copy(a) if isinstance(a, MutableMapping) else dict(a)
         for key, item in b.items():
-            if key in a and _are_edges(a[key], item, b.values()):
-                _refuse(f"{where}[{key!r}]", "the edges of a histogram's bins: return only its counts")
-            joined[key] = add(a[key], item, f"{where}[{key!r}]") if key in a else item
+            joined[key] = add(a[key], item, f"{where}[{key!r}]", result or b) if key in a else item
         return joined
     if isinstance(a, set | frozenset):
         return a | b
     if _is_array(a) and _is_array(b) and _shape(a) != _shape(b):
-        _refuse(where, f"an array whose shape or labels differ from one range to the next: {_PER_EVENT}")
+        _refuse(where, f"an array whose shape or labels differ from one range to the next: {PER_EVENT}")
     if (_is_array(a) or _is_array(b)) and (type(a) is list or type(b) is list):
         _refuse(where, "a list in one range and an array in another: return the same kind from each")
-    if hasattr(a, "Clone") and hasattr(a, "Add"):  # ROOT has + for only some of its histograms
-        if (joined := copy.deepcopy(a)).Add(b) is False:
-            _refuse(where, "a histogram whose bins differ from one range to the next: give it fixed ones")
-        return joined
-    return a + b
+    if _is_array(a) and _are_edges(a, b, result):
+        _refuse(where, "the edges of a histogram's bins: return only its counts")
+    if "b" in (kinds := _kinds(a) | _kinds(b)):
+        _refuse(where, 'a boolean, which may mean "all" or "any": count the events that pass, or those that fail')
+    if "U" in kinds:
+        _refuse(where, "an array with texts: make them keys, or put them in a set")
+    if rootsums.is_ours(a) or rootsums.is_ours(b):
+        try:
+            return rootsums.join(a, b, lambda first, second: add(first, second, where))
+        except rootsums.Unjoinable as error:
+            _refuse(where, str(error))
+    return _add_numbers(a, b, where)

@@ -112,13 +112,14 @@ class Caller:
             if outer and (is_seeded or any(comparing.difference(flat, ours) for flat, _ in runs)):
                 raise forks.Failed("gives another answer each time that it gets the same events")
             inner = comparing.inner(seen.probes, probes, [steady for _, steady in runs])
-            may_be_rounding = seen.machine != witness.machine() and comparing.is_near(theirs, ours)
+            may_be_rounding = seen.machine != witness.machine() and comparing.may_be_rounding(theirs, ours)
             is_in_texts = outer and comparing.have_same_numbers(theirs, ours)
             if not lacked and (may_be_rounding or is_in_texts if outer else inner):
                 fresh, fresh_probes = self._apart(self._fresh, seen, seconds + 30)
                 if is_in_texts and comparing.texts(theirs) & comparing.texts(fresh) <= comparing.texts(ours):
                     doubt, outer = outer, None
-                outer = outer and comparing.difference(fresh, ours) and outer
+                if outer and not comparing.difference(fresh, ours):
+                    doubt, outer = doubt if comparing.is_near(theirs, ours) else outer, None
                 inner = {key: inner[key] for key in comparing.inner(fresh_probes, probes) if key in inner}
                 for key in inner.keys() & comparing.inner(fresh_probes, seen.probes).keys():  # all three differ
                     doubt = inner.pop(key)

@@ -117,15 +117,29 @@ def have_same_numbers(theirs: Flat, ours: Flat) -> bool:
     return not difference(a, b)
 
 
+def _pairs(theirs: Flat, ours: Flat) -> Iterator[tuple[Any, Any]]:
+    """Yield the numbers at each way. What one side lacks is 0, and arrays of two lengths give their totals."""
+    for way in theirs.keys() | ours.keys():
+        if str not in (type(theirs.get(way)), type(ours.get(way))):
+            a, b = (np.nan_to_num(np.asarray(side.get(way, 0), complex)).ravel() for side in (theirs, ours))
+            yield (a, b) if a.size == b.size else (np.abs(a).sum(keepdims=True), np.abs(b).sum(keepdims=True))
+
+
 def is_near(theirs: Flat, ours: Flat) -> bool:
+    """Tell values of which each number is within 1% of the other's."""
+    return all((np.abs(a - b) <= 0.01 * np.abs(b)).all() for a, b in _pairs(theirs, ours))
+
+
+def may_be_rounding(theirs: Flat, ours: Flat) -> bool:
     """Tell a difference that another processor may make, by rounding a few events across a cut or a bin's edge."""
-    apart = total = 0.0
-    for way in theirs.keys() & ours.keys():
-        with suppress(AttributeError):  # a text
-            a, b = (np.nan_to_num(side[way].astype(complex)).ravel() for side in (theirs, ours))
-            apart += np.abs(a - b).sum() if a.size == b.size else abs(np.abs(a).sum() - np.abs(b).sum())
-            total += np.abs(b).sum()
-    return apart <= 0.01 * total and len(theirs.keys() ^ ours.keys()) <= 0.01 * len(ours)
+
+    def is_slight(a: Any, b: Any) -> bool:
+        events = min(a.size, 2) if (a == a.round()).all() and (b == b.round()).all() else 0
+        return bool(np.abs(a - b).sum() <= max(0.01 * np.abs(b).sum(), events))
+
+    return all(is_slight(*pair) for pair in _pairs(theirs, ours)) and len(theirs.keys() ^ ours.keys()) <= 0.01 * len(
+        ours
+    )
 
 
 def inner(theirs: Probes, ours: Probes, steady: Iterable[Probes] = ()) -> dict[tuple[str, str], str]:

@@ -19,10 +19,15 @@ from typing import Any
 from tess.places import call, mount, unshare
 
 _MOUNT_SETATTR, _AT_RECURSIVE, _READ_ONLY = 442, 0x8000, (ctypes.c_uint64 * 4)(1)
+_NEW_NETWORK = 0x40000000
 
 
 class Failed(Exception):
     """A fork gave no answer."""
+
+
+class Late(Failed):
+    """A fork ran out of time."""
 
 
 def _detach(keep: int) -> None:
@@ -65,7 +70,7 @@ def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: f
     with suppress(EOFError, OSError):
         if arguments:
             connection.send(arguments)
-        late = Failed(f"had not ended after {seconds:.0f} s in a fork, which lacks the threads of your session")
+        late = Late(f"had not ended after {seconds:.0f} s in a fork, which lacks the threads of its parent")
         answer = connection.recv() if connection.poll(seconds) else late
     if isinstance(answer, Failed):
         raise answer
@@ -111,12 +116,14 @@ def leave(work: Callable[..., Any]) -> Connection:
     return connection
 
 
-def shield() -> None:
+def shield(offline: bool = False) -> None:
     """Keep this process's writes from the machine's files. Those to the usual places go to memory, and others fail."""
     working = os.getcwd()
     folders = {os.path.realpath(f) for f in (working, os.path.expanduser("~"), tempfile.gettempdir(), "/tmp")}
     try:
         unshare()
+        if offline:
+            call("unshare", _NEW_NETWORK)
         call("syscall", _MOUNT_SETATTR, -1, "/", _AT_RECURSIVE, _READ_ONLY, ctypes.sizeof(_READ_ONLY))
         mount("tess", "/dev/shm", 0, "tmpfs")
     except OSError as error:

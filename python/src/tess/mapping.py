@@ -160,8 +160,10 @@ class MapTask(Task, Generic[T]):
             raise TaskFailed(f"{doubt} the job cannot see {lack}, which it looked for and is here: put it in send=")
         gone = "only the session that called tess.map can compare it" * bool(evidence.witnesses)
         wrong, gap = caller.verdict(self.id, evidence) if caller else ("", gone)
-        if wrong:
+        if wrong := wrong or evidence.flaw():
             raise TaskFailed(f"{doubt} {wrong}")
+        if evidence.untried and not evidence.flaws and evidence.ranges > 1:
+            evidence.gaps.add(f"whether its ranges add up could not be tried, since {min(evidence.untried)}")
         if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
             evidence.gaps.add("not all ranges that reached new code could be sent home")
         if gaps := "; ".join(sorted({*evidence.gaps, gap} - {""})):
@@ -222,6 +224,7 @@ def map(
         optional: Further columns, which are read from the files that have them, as only simulation has genWeight.
         setup: Runs here, now, and once in each job's process. It makes packages' settings, and what cannot be sent.
         check: Have `result()` repeat a few ranges in a fork of this process, and refuse if a job's answer differs.
+            Jobs also try a range whole and in parts, and it refuses numbers that do not add up, such as a constant.
         python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
         chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
             By default `entries_per_step` if that is given, or else 20 MB.
@@ -248,7 +251,7 @@ def map(
         raise UsageError('with_ and friend take a dictionary, such as {"model": "DATASET"} or {"model": task}')
     some, friends = (optional,) if isinstance(optional, str) else tuple(optional), tuple(options.get("friend", ()))
     reading = parcel.Reading(tree, names, chunk_size, starts_small, some, friends)
-    work = parcel.Work(fn, reduce, setup, reading, check, chunk.is_wanted(fn))
+    work = parcel.Work(fn, reduce, setup, reading, check, chunk.is_wanted(fn), bool(options.get("deliver")))
     if not work.takes_chunk and (options.get("each") or options.get("with_")):
         raise UsageError("with each= or with_=, the function needs a parameter named chunk, as in fn(events, chunk)")
     about = ["{tess.step}"] * bool(work.takes_chunk or friends)

@@ -47,6 +47,7 @@ class Work(NamedTuple):
     reading: Reading
     check: bool
     takes_chunk: bool = False
+    is_delivered: bool = False  # so that nobody may call result(), which would refuse a wrong sum
 
     def call(self, events: Any, chunk: Chunk) -> Any:
         """Jobs and witnesses both call the function through this."""

@@ -13,6 +13,8 @@ from typing import Any
 from tess import adding
 from tess.command import UsageError, run
 from tess.results import Reader
+from tess.task import TaskFailed
+from tess.witness import Evidence
 
 ADDS = "add"
 """Is in a map's merge command if it has the default reduce."""
@@ -40,9 +42,10 @@ class Gleanings:
             if not reduce:
                 raise UsageError(f"task {self._task} has a reduce of its own, and is another session's: give reduce=")
             joined: list[list[Any]] = [[] for _ in found["groups"]]
+            evidence = Evidence()
             for job in found["jobs"]:
                 so_far = joined[job["group"]]
-                for value in self._values(Path(folder), job, classes):
+                for value in self._values(Path(folder), job, classes, evidence):
                     so_far[:] = [functools.reduce(reduce, [*so_far, value])]
             if found["state"] == "done":
                 self._remove()
@@ -51,7 +54,10 @@ class Gleanings:
             (group, next(iter(one), None)) for group, one in zip(found["groups"], joined, strict=True)
         ]
 
-    def _values(self, folder: Path, job: dict[str, Any], classes: dict[str, type]) -> Iterator[Any]:
+    def _values(self, folder: Path, job: dict[str, Any], classes: dict[str, type], evidence: Evidence) -> Iterator[Any]:
         for step in job["runs"]:
             if step["files"]:
-                yield from Reader((folder / step["folder"] / self._output).read_bytes(), classes).load()
+                yield from (reader := Reader((folder / step["folder"] / self._output).read_bytes(), classes)).load()
+                evidence.add(reader.evidence())
+                if flaw := evidence.flaw():
+                    raise TaskFailed(f"the result of task {self._task} may be wrong, since {flaw}")

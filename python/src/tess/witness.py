@@ -49,10 +49,20 @@ class Evidence:
     gaps: set[str] = field(default_factory=set)
     optional: set[str] = field(default_factory=set)  # the optional columns,
     columns: set[str] = field(default_factory=set)  # and those of them that some file had
+    ranges: int = 0  # how many the function was called for
+    flaws: set[str] = field(default_factory=set)  # what each trial found not to add up, or ""
+    untried: set[str] = field(default_factory=set)  # why a trial had no outcome
+
+    def flaw(self) -> str:
+        """Say why the sum of the ranges' answers is wrong."""
+        return max(self.flaws, default="") if self.ranges > 1 else ""
 
     def add(self, other: "Evidence") -> None:
         for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns"):
             getattr(self, name).update(getattr(other, name))
+        self.ranges += other.ranges
+        self.flaws = set(sorted(self.flaws | other.flaws)[-1:])  # one is enough, of thousands of jobs
+        self.untried = set(sorted(self.untried | other.untried)[-1:])
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
         longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)
         for witness in offered:

@@ -78,6 +78,8 @@ def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidenc
     rest = iter(values)
     joined = [functools.reduce(got.value.reduce or adding.add, rest, first) for first in rest]
     evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
+    if got.value.is_delivered and evidence.flaw():
+        raise ValueError(evidence.flaw())
     output.write_bytes(results.dumps(joined, evidence))
 
 
@@ -96,10 +98,13 @@ class _Mapper:
     def __init__(self) -> None:
         self._folder = Path.cwd()  # which the process leaves for the caller's
         self._got = _load()
+        from tess.trials import Trials  # only now, since numpy starts threads
+
         self._work: parcel.Work = self._got.value
         self._reader = reading.Events(self._work.reading)
         self._step, self._trees = chunk.Chunk(), dict[str, str]()
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
+        self._trials = Trials(self._work, self._got.classes) if self._work.check else None
         self._longest, self._has_tried_shapes = 0, False
 
     def serve(self) -> None:
@@ -117,12 +122,16 @@ class _Mapper:
         for events in self._reader.chunks(url, friends, first, last):
             evidence.columns |= self._reader.found()
             evidence.optional.update(self._work.reading.optional)
+            evidence.ranges += 1
             start, first, began = first, first + len(events), time.monotonic()
             answer = self._watch(events, url, start, evidence) if self._watcher else self._call(events, start)
+            seconds = time.monotonic() - began
             if first < last:  # the function may use the object again
                 answer = results.Reader(results.dumps(answer), self._got.classes).load()
             if not self._work.reduce:
-                self._check_shapes(answer, events, start, time.monotonic() - began)
+                self._check_shapes(answer, events, start, seconds)
+            if self._trials:
+                self._trials.after(answer, events, self._chunk(events, start), seconds, evidence)
             yield answer
 
     def _chunk(self, events: Any, first: int) -> chunk.Chunk:

@@ -1,0 +1,23 @@
+# 2390: `tess.map` added up whatever the function returned
+
+**Found by** a model reviewer of `tess.map`.
+
+**How it showed.** A luminosity, a mean or bins' centres came back multiplied by the number of ranges.
+
+**Cause.** No type tells a sum over events from another number.
+
+**Fix.** In a fork with no network and no lasting writes, a job calls the function on up to 10,000 events whole and in two parts (`trials.py`). `result()` and `partial()` refuse a number that was added and is not the whole's, unless the task had one range. A map with `deliver=` fails in the job, since nobody may ask for its result.
+
+| Tried or weighed | Why not |
+|---|---|
+| Refuse any difference between whole and parts | Smearing with any seed differs too. So a number must be constant, or stay when the events are shuffled and the seed changes, and be off to the same side in 32 draws of events. |
+| Fail the job at once | A wrong verdict in one process would cost the whole task. `result(check=False)` costs no new run. |
+| Compare lists too | A record of each range is sound. |
+| Judge a user's own `reduce` | It is the way to count ranges on purpose. |
+| Shuffle ranges of under 12 events | A fixed seed was refused with one event. These are repeated instead, and only wholly constant values are refused. |
+
+It is a check of samples. It misses a mean or a maximum of a selection that has hardly any event in the ranges that are tried, and one of random numbers.
+
+**Test.** `test_trials.py`. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.
+
+**Cost.** About six more calls of at most 0.25 s each for a trial, and at most six trials in a process; more where a number is rare or in doubt. It is not measured on a benchmark. A count of ranges needs `reduce=` or a list.

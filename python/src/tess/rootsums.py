@@ -1,0 +1,70 @@
+"""Joins those of ROOT's objects whose joining is known. Their Add goes by a bin's number, or appends to a list."""
+
+import copy
+import sys
+from collections.abc import Callable
+from typing import Any
+
+
+class Unjoinable(Exception):
+    """Says what the objects are, and what to return instead."""
+
+
+_OTHER_BINS = "a histogram whose bins differ from one range to the next: give it fixed ones"
+
+
+def is_ours(value: object) -> bool:
+    name = getattr(type(value), "__cpp_name__", "")
+    return bool(name) and ((hasattr(value, "Clone") and hasattr(value, "Add")) or "RVec<" in name or "TString" in name)
+
+
+def _bins(histogram: Any) -> list[object]:
+    if histogram.InheritsFrom("THnBase"):
+        axes = list(histogram.GetListOfAxes())
+    else:
+        axes = [histogram.GetXaxis(), histogram.GetYaxis(), histogram.GetZaxis()]
+    labels = [{label.GetUniqueID(): label.GetName() for label in axis.GetLabels() or ()} for axis in axes]
+    return [labels, *((axis.GetNbins(), axis.GetXmin(), axis.GetXmax(), list(axis.GetXbins())) for axis in axes)]
+
+
+def _by_name(collection: Any) -> dict[str, Any]:
+    if len(members := {item.GetName(): item for item in collection if item}) < collection.GetEntries():
+        raise Unjoinable(f"a {collection.ClassName()} with two objects of one name: return a dictionary")
+    return members
+
+
+def _collections(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
+    (joined := type(a)()).SetName(a.GetName())
+    members = add(_by_name(a), _by_name(b)).values()
+    joined.members = [copy.deepcopy(item) for item in members]  # which must live as long as the collection
+    for item in joined.members:
+        joined.Add(item)
+    return joined
+
+
+def join(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
+    """Return a new object. `add` joins two dictionaries."""
+
+    def are(kind: str) -> bool:
+        return all(hasattr(one, "InheritsFrom") and one.InheritsFrom(kind) for one in (a, b))
+
+    if are("TSeqCollection"):
+        return _collections(a, b, add)
+    if not any(map(are, ("TH1", "THnBase", "TEfficiency"))):
+        raise Unjoinable(f"a {type(a).__name__}: return histograms, numbers or lists")
+    joined = copy.deepcopy(a)
+    if are("TEfficiency"):
+        if _bins(a.GetTotalHistogram()) != _bins(b.GetTotalHistogram()) or a.GetWeight() != b.GetWeight():
+            raise Unjoinable("a TEfficiency whose bins or weight differ from one range to the next: give it fixed ones")
+        joined.Add(b)
+        joined.SetWeight(a.GetWeight())  # Add takes the two for different processes
+    elif _bins(a) == _bins(b):
+        if joined.Add(b) is False:
+            raise Unjoinable(_OTHER_BINS)
+    else:
+        (others := sys.modules["ROOT"].TList()).Add(b)
+        is_merged = are("TH1") and joined.Merge(others) >= 0
+        others.Clear("nodelete")
+        if not is_merged:
+            raise Unjoinable(_OTHER_BINS)
+    return joined
