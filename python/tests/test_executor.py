@@ -96,3 +96,45 @@ def test_a_refusal_reaches_the_future():
         assert isinstance(grid.submit(int).exception(), tess.UsageError)
     with pytest.raises(tess.UsageError, match="max_workers"):
         tess.Executor(max_workers=4)
+
+
+def test_a_call_has_the_files_of_its_moment(tmp_path, monkeypatch):
+    monkeypatch.setattr(tess.executor, "GAP", 2)
+    (tmp_path / "cards").mkdir()
+    (card := tmp_path / "cards/current").symlink_to("mass")
+    with tess.Executor(send=card.parent) as grid:
+        futures = []
+        for mass in (100, 200, 300):
+            card.write_text(str(mass))
+            futures.append(grid.submit(lambda: (int(card.read_text()), card.is_symlink())))
+        card.write_text("400")
+    assert [future.result() for future in futures] == [(100, True), (200, True), (300, True)]
+
+
+def test_a_misspelt_input_fails_only_its_own_call(archive):
+    names = ["tree/part 2.root", "tree/part 0.root", "tree/typo.root", "tree/part 3.root"]
+    with tess.Executor() as grid:
+        futures = {name: grid.submit_on(os.path.getsize, name) for name in names}
+    assert "typo" in str(futures.pop("tree/typo.root").exception())
+    assert [future.result() for future in futures.values()] == [(archive / name).stat().st_size for name in futures]
+
+
+def test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    Path("cut.txt").write_text("25")
+    with tess.Executor(env={"TESS_TRACE": "0"}) as grid:
+        lacking, sound = grid.submit(os.path.exists, "cut.txt"), grid.submit(os.path.exists, "none.txt")
+    with pytest.raises(tess.TaskFailed, match=r"cut\.txt.*send="):
+        lacking.result()
+    with pytest.warns(tess.Unchecked, match="does not trace"):
+        assert sound.result() is False
+
+
+def test_an_interrupt_of_the_session_does_not_reach_a_batchs_commands(tmp_path, monkeypatch):
+    script = f'#!/bin/sh\ncut -d" " -f5 /proc/self/stat >>{tmp_path}/groups\nexec {tess.command.program()} "$@"'
+    (noting := tmp_path / "tess").write_text(script)
+    noting.chmod(0o755)
+    monkeypatch.setattr(tess.command, "program", lambda: str(noting))
+    with tess.Executor() as grid:
+        assert grid.submit(int, "4").result() == 4
+    assert str(os.getpgrp()) not in (tmp_path / "groups").read_text().split()

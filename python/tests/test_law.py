@@ -54,6 +54,19 @@ class Twice(Size):
     def run(self):
         self.output().dump(2 * self.input()["size"].load())
 
+class Cuts(luigi.Config):
+    flag, laws, luigis = (luigi.IntParameter(default=0) for _ in range(3))
+
+def configured(option):
+    return law.config.get_expanded("analysis", option, "none")
+
+def at_import(value=configured("era")):
+    return value
+
+class Configured(Size):
+    def run(self):
+        self.output().dump([Cuts().flag, Cuts().laws, Cuts().luigis, configured("era"), configured("x"), at_import()])
+
 class Sum(law.Task):
     def requires(self):
         return Count(offset=1, workflow="tess")
@@ -104,3 +117,13 @@ def test_a_required_branch_runs_on_the_grid_and_never_without_its_files(law_run,
     assert done.returncode == 0, done.stderr
     made = {path.stem: json.loads(path.read_text()) for path in (tmp_path / "store").iterdir()}
     assert made == {"Size1": 2500, "Size2": 300, "Twice1": 5000, "Twice2": 600}
+
+
+@pytest.mark.parametrize("workflow", ["local", "tess"])
+def test_a_branch_has_the_flags_and_the_configurations(law_run, tmp_path, workflow):
+    (tmp_path / "work/law.cfg").write_text("[luigi_Cuts]\nlaws: 2\n[analysis]\nera: run$YEAR\n")
+    (tmp_path / "work/luigi.cfg").write_text("[Cuts]\nluigis: 3\n")
+    flags = f"--workflow={workflow}", "--offset=0", "--branches=0", "--Cuts-flag=1"
+    done = law_run("tasks.Configured", *flags, YEAR="2018", LAW__analysis__x="y")
+    assert done.returncode == 0, done.stderr
+    assert json.loads((tmp_path / "store/Configured0.json").read_text()) == [1, 2, 3, "run2018", "y", "run2018"]

@@ -133,6 +133,12 @@ def test_a_map_refuses_a_kept_counter_even_of_rare_events(passes):
 
 
 @pytest.mark.usefixtures("grid")
+def test_a_map_refuses_a_mean_though_its_first_ranges_are_tiny():
+    with pytest.raises(tess.TaskFailed, match="not a sum"):
+        tess.map(lambda events: ak.mean(events.number), "tree", columns="number").result()
+
+
+@pytest.mark.usefixtures("grid")
 def test_a_trial_writes_nothing():
     def fn(events):
         with open("calls", "a+") as file:

@@ -19,7 +19,7 @@ class Call(NamedTuple):
 def main() -> None:
     number, (output, *inputs) = sys.argv[1], [Path(path).absolute() for path in sys.argv[2:]]
     sys.path[:1] = str(Path(sys.path[0]).absolute()), str(Path.cwd())  # the second for modules that were sent
-    got = receiving.loads(parcel.read(f"call {number}"))
+    got = receiving.loads(parcel.read(f"call {number}"), prelude=parcel.read("prelude"))
     try:
         if got.value.setup:
             got.value.setup()
@@ -29,7 +29,7 @@ def main() -> None:
     except Exception as error:
         lacks = got.ledger.lacks()  # before the traceback looks for its sources
         value, trace = _portable(error, got.classes), traceback.format_exc().rstrip()
-    output.write_bytes(results.dumps((value, trace), Evidence(lacks)))
+    output.write_bytes(results.dumps((value, trace), Evidence(lacks, gaps={got.ledger.gap})))
 
 
 def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:
@@ -40,10 +40,10 @@ def _portable(error: Exception, classes: dict[str, type]) -> Exception | None:
     return error
 
 
-def result(output: bytes, classes: dict[str, type], job: str) -> Any:
-    """At home, return what the call returned, or raise what it raised."""
+def result(output: bytes, classes: dict[str, type], job: str) -> tuple[Any, str]:
+    """At home, return what the call returned and why that is unchecked, or raise what it raised."""
     value, trace = (reader := results.Reader(output, classes)).load()
-    lack = next(ledger.unseen(reader.evidence().lacks), None)
+    lack = next(ledger.unseen((evidence := reader.evidence()).lacks), None)
     unseen = lack and f"the job cannot see {lack}, which it looked for and is here: put it in send="
     if trace:
         failed = TaskFailed(unseen or "the function raised an exception", job, traceback=trace)
@@ -52,4 +52,5 @@ def result(output: bytes, classes: dict[str, type], job: str) -> Any:
         raise value from failed
     if unseen:
         raise TaskFailed(f"the result of job {job} may be wrong, since {unseen}", job)
-    return value
+    gap = max(evidence.gaps, default="")
+    return value, gap and f"the result of job {job} is unchecked: {gap}"

@@ -9,10 +9,13 @@ import uproot
 from coffea.nanoevents import NanoAODSchema, NanoEventsFactory
 from coffea.processor import accumulate
 
-from tess import mapping
+from tess import mapping, parcel
+from tess.anew import Mould
 from tess.chunk import Chunk
-from tess.command import UsageError
+from tess.command import Error, UsageError
 from tess.source import StreamSource
+
+_moulds: dict[int, tuple[Mould, object]] = {}  # by the id of the processor, which is kept so that it stays its own
 
 
 @functools.lru_cache(1)
@@ -20,7 +23,11 @@ def _open(url: str) -> Any:
     return uproot.open({url: None}, handler=StreamSource, array_cache=None)
 
 
-def _process(processor: Any, schema: type, about: dict[str, Any], _events: object, chunk: Chunk) -> Any:
+def _process(original: Any, schema: type, about: dict[str, Any], _events: object, chunk: Chunk) -> Any:
+    """As in coffea's Runner, each chunk has a processor of its own, which may so return what it keeps in itself."""
+    if id(original) not in _moulds:
+        _moulds[id(original)] = Mould(original), original
+    processor = _moulds[id(original)][0].copy()
     file = _open(chunk.url)
     place = {
         "filename": chunk.path,
@@ -44,6 +51,13 @@ def _process(processor: Any, schema: type, about: dict[str, Any], _events: objec
 
 def _add(first: Any, second: Any) -> Any:
     return accumulate([first, second])
+
+
+def _result(task: mapping.MapTask[Any]) -> list[Any]:
+    """Return a sample's result, or none if `sample=` has left it no events."""
+    if len(results := task.results()) > 1:
+        raise Error(f"task {task.id} has a result for each of {', '.join(results)}: make each a sample of its own")
+    return list(results.values())
 
 
 def _samples(fileset: str | Sequence[str] | Mapping[str, Any]) -> dict[str, Mapping[str, Any]]:
@@ -83,9 +97,12 @@ def run(
             given = {"name": f"coffea {name}", **options, "chunk_size": chunk_size, "check": False}
             given |= {"key": f"{options['key']} {name}"} if "key" in options else {}
             fn = functools.partial(_process, processor, schema, about)
+            vars(fn)[parcel.TAKES_EMPTY_FILES] = True
             tasks.append(mapping.map(fn, sample.get("dataset", name), tree, [], _add, **given))
             unfinished.callback(tasks[-1].cancel)
-        out = accumulate(task.result() for task in tasks)
+        out = accumulate(value for task in tasks for value in _result(task))
         unfinished.pop_all()
+    if out is None:
+        raise Error("no file has any entries, so the processor was never called")
     after = processor.postprocess(out) if hasattr(processor, "postprocess") else None
     return out if after is None else after

@@ -6,6 +6,7 @@ import shutil
 import subprocess
 import sys
 import sysconfig
+import threading
 import warnings
 from collections.abc import Callable
 from subprocess import DEVNULL, PIPE
@@ -24,14 +25,20 @@ class Unavailable(Error):
     """The grid refused, or could not be reached, for 30 s."""
 
 
+class Background(threading.Thread):
+    """A thread whose commands are spared an interrupt. Each must end soon by itself."""
+
+
 def program() -> str:
     """Return the command that pip installed with this package, or else that on PATH. A notebook's PATH may lack it."""
     return shutil.which("tess", path=sysconfig.get_path("scripts")) or "tess"
 
 
 def _finish(command: list[str], follow: Callable[[str], None] | None) -> subprocess.CompletedProcess[str]:
+    # Ctrl-C goes to a whole group of processes, and is not meant for what runs in the background.
+    group = 0 if isinstance(threading.current_thread(), Background) else None
     with subprocess.Popen(
-        command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, encoding="utf-8", errors="replace"
+        command, stdin=DEVNULL, stdout=PIPE, stderr=PIPE, encoding="utf-8", errors="replace", process_group=group
     ) as child:
         try:
             assert child.stdout and child.stderr

@@ -8,15 +8,17 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Sequence
+import warnings
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, ParamSpec, TypeVar, Unpack
 
 from tess import parcel
-from tess.command import Unavailable, UsageError, run
-from tess.mapping import RESULT, VARIABLES
+from tess.command import Background, Error, Unavailable, UsageError, run
+from tess.mapping import RESULT, VARIABLES, Unchecked
+from tess.snapshots import Snapshot
 from tess.task import Needs, Task, TaskFailed, flags
 
 P = ParamSpec("P")
@@ -27,31 +29,41 @@ GAP, MOST_CALLS, MOST_BYTES = 0.1, 1000, 32 << 20
 LONGEST_WAIT = 10.0  # seconds between two looks at a task that has not ended
 
 
+class _Future(Future[Any]):
+    doubt = ""
+
+    def result(self, timeout: float | None = None) -> Any:
+        value = super().result(timeout)
+        if self.doubt:
+            warnings.warn(self.doubt, Unchecked, stacklevel=2)
+        return value
+
+
 class _Waiting(NamedTuple):
-    future: Future[Any]
+    future: _Future
     classes: dict[str, type]
     inputs: Sequence[str]
 
 
-class _Batch(threading.Thread):
+class _Batch(Background):
     """Gathers calls, submits them as one task, and settles their futures."""
 
-    def __init__(self, python: str, send: list[str], options: list[str]) -> None:
+    def __init__(self, python: str, files: Snapshot | None, options: list[str], prelude: bytes) -> None:
         super().__init__(name="tess.Executor")
-        self._python, self._send, self._options = python, send, options
+        self._python, self._files, self._options, self._prelude = python, files, options, prelude
         self._adding, self._is_open, self._added = threading.Lock(), True, time.monotonic()
-        self._members: dict[str, bytes] = {}
+        self._members: dict[int, bytes] = {}
         self.waiting: dict[int, _Waiting] = {}
 
-    def add(self, call: bytes, waiting: _Waiting) -> bool:
-        """Take a call, unless it is too late or too much."""
+    def add(self, call: bytes, waiting: _Waiting, files: Snapshot | None) -> bool:
+        """Take a call, unless it is too late or too much, or has other files."""
         with self._adding:
             count, size = len(self._members), sum(map(len, self._members.values())) + len(call)
             if not self._is_open or count == MOST_CALLS or (count and size > MOST_BYTES):
                 return False
-            if count and bool(waiting.inputs) != bool(self.waiting[0].inputs):
+            if files is not self._files or (count and bool(waiting.inputs) != bool(self.waiting[0].inputs)):
                 return False
-            self._members[f"call {count}"], self.waiting[count], self._added = call, waiting, time.monotonic()
+            self._members[count], self.waiting[count], self._added = call, waiting, time.monotonic()
             return True
 
     def run(self) -> None:
@@ -61,50 +73,67 @@ class _Batch(threading.Thread):
             self._is_open = False
         try:
             with tempfile.TemporaryDirectory() as folder:
-                task, pause = self._submit(Path(folder)), 0.5
+                tasks, pause = dict(self._submit_sound(Path(folder), list(self.waiting))), 0.5
+                self._members, self._files = {}, None
                 while self.waiting:
-                    with suppress(Unavailable):  # the jobs carry on meanwhile
-                        with suppress(TimeoutError, TaskFailed):
-                            task.wait(pause := min(1.2 * pause, LONGEST_WAIT))
-                        self._collect(task, Path(folder, "results"))
+                    pause = min(1.2 * pause, LONGEST_WAIT)
+                    tasks = {task: numbers for task, numbers in tasks.items() if self.waiting.keys() & numbers}
+                    for task, numbers in tasks.items():
+                        with suppress(Unavailable):  # the jobs carry on meanwhile
+                            with suppress(TimeoutError, TaskFailed):
+                                task.wait(pause / len(tasks))
+                            self._collect(task, numbers, Path(folder, str(task.id)))
         except Exception as error:
             for number in list(self.waiting):
                 self._settle(number, error=error)
 
-    def _submit(self, folder: Path) -> Task:
-        (folder / parcel.NAME).write_bytes(parcel.application("calls", self._members))
-        self._members.clear()
-        task: dict[str, object] = {"count": len(self.waiting)}
-        command = [self._python, parcel.NAME, "{job}", RESULT]
-        if self.waiting[0].inputs:
-            task = {"jobs": [{"inputs": list(one.inputs)} for one in self.waiting.values()]}
+    def _submit_sound(self, folder: Path, numbers: list[int]) -> Iterator[tuple[Task, list[int]]]:
+        """Submit some calls. One call's inputs can have a task refused, so then each half is tried by itself."""
+        try:
+            yield self._submit(folder, numbers), numbers
+        except Error as error:
+            if len(numbers) > 1 and self.waiting[numbers[0]].inputs and not isinstance(error, Unavailable):
+                yield from self._submit_sound(folder, numbers[: len(numbers) // 2])
+                yield from self._submit_sound(folder, numbers[len(numbers) // 2 :])
+            else:
+                for number in numbers:
+                    self._settle(number, error=error)
+
+    def _submit(self, folder: Path, numbers: list[int]) -> Task:
+        members = {f"call {job}": self._members[number] for job, number in enumerate(numbers)}
+        (folder / parcel.NAME).write_bytes(parcel.application("calls", members | {"prelude": self._prelude}))
+        task: dict[str, object] = {"count": len(numbers)}
+        command, send = [self._python, parcel.NAME, "{job}", RESULT], self._files.paths if self._files else []
+        if self.waiting[numbers[0]].inputs:
+            task = {"jobs": [{"inputs": list(self.waiting[number].inputs)} for number in numbers]}
             command.append("{inputs}")
         (file := folder / "task.yaml").write_text(json.dumps(task | {"command": command}, ensure_ascii=False), "utf-8")
-        ours = {"file": file, "send": [folder / parcel.NAME, *self._send], "output": RESULT, "no_hold": True}
+        ours = {"file": file, "send": [folder / parcel.NAME, *send], "output": RESULT, "no_hold": True}
         has_length = any(
             option.startswith(("--time=", "--estimate=")) for option in self._options
         )  # or it always warns
         return Task(int(run("submit", *flags(ours), *self._options, warn="" if has_length else None)))
 
-    def _collect(self, task: Task, folder: Path) -> None:
+    def _collect(self, task: Task, numbers: list[int], folder: Path) -> None:
+        """`numbers` has the call of each of the task's jobs."""
         from tess import calls
 
-        if unwanted := [number for number, one in self.waiting.items() if one.future.cancelled()]:
-            run("cancel", *(f"{task.id}.{number}" for number in unwanted))
+        left = {job: self.waiting[number] for job, number in enumerate(numbers) if number in self.waiting}
+        if unwanted := [job for job, one in left.items() if one.future.cancelled()]:
+            run("cancel", *(f"{task.id}.{job}" for job in unwanted))
             for number in unwanted:
-                self._settle(number)
-        jobs = [job for job in task.jobs() if job["job"] in self.waiting]
+                self._settle(numbers[number])
+        jobs = [job for job in task.jobs() if numbers[job["job"]] in self.waiting]
         if any(job["state"] == "committed" for job in jobs):
             run("get", "--partial", str(task.id), str(folder))
         for job in jobs:
-            number, name = job["job"], f"{task.id}.{job['job']}"
+            number, name = numbers[job["job"]], f"{task.id}.{job['job']}"
             if job["state"] in ("failed", "cancelled"):
                 self._settle(number, error=TaskFailed(f"job {name} {job['state']}: {job['reason']}", name))
             elif job["state"] == "committed":
                 try:
-                    value = calls.result(
-                        (folder / str(number) / RESULT).read_bytes(), self.waiting[number].classes, name
-                    )
+                    one, output = self.waiting[number], (folder / str(job["job"]) / RESULT).read_bytes()
+                    value, one.future.doubt = calls.result(output, one.classes, name)
                 except Exception as error:  # which may be any that the function raised
                     self._settle(number, error=error)
                 else:
@@ -116,7 +145,7 @@ class _Batch(threading.Thread):
 
 
 class Executor(concurrent.futures.Executor):
-    """Runs each call as a job. A function is sent as `tess.map` sends it, with the values that it has at `submit`.
+    """Runs each call as a job. A function is sent as `tess.map` sends it, with its values and files as at `submit`.
 
     Args:
         software, python: As for `tess.map`.
@@ -141,6 +170,15 @@ class Executor(concurrent.futures.Executor):
         self._options = list(flags({"name": "calls from Python", **needs, "software": software, "env": env}))
         self._setup, self._lock, self._is_shut = setup, threading.Lock(), False
         self._batches: list[_Batch] = []
+        self._files: Snapshot | None = None
+        self._prelude = b""  # see receiving.loads
+
+    def _note_files(self) -> None:
+        if self._files:
+            self._files = self._files.renewed()
+        elif self._send:
+            run("submit", "--dry-run", *flags({"send": self._send}), *self._options, "--", "true")  # may be too much
+            self._files = Snapshot(list(dict.fromkeys(self._send)))
 
     def submit(self, fn: Callable[P, T], /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
         """Return a future of `fn(*args, **kwargs)`. It can be cancelled until its result has come."""
@@ -151,19 +189,25 @@ class Executor(concurrent.futures.Executor):
         from tess.calls import Call
 
         sent = parcel.pickled(Call(fn, self._setup), self._send, self._setup is not None)
-        waiting = _Waiting(Future(), sent.classes, inputs)
+        waiting = _Waiting(_Future(), sent.classes, inputs)
         with self._lock:
             if self._is_shut:
                 raise RuntimeError("the Executor has been shut down")
-            if not self._batches or not self._batches[-1].add(sent.data, waiting):
-                (batch := _Batch(self._python, self._send, self._options)).add(sent.data, waiting)
+            try:
+                self._note_files()
+            except (Error, OSError) as error:
+                waiting.future.set_exception(error if isinstance(error, Error) else UsageError(f"cannot send: {error}"))
+                return waiting.future
+            if not self._batches or not self._batches[-1].add(sent.data, waiting, self._files):
+                batch = _Batch(self._python, self._files, self._options, self._prelude)
+                batch.add(sent.data, waiting, self._files)
                 batch.start()
                 self._batches = [*(old for old in self._batches if old.is_alive()), batch]
         return waiting.future
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
         with self._lock:
-            self._is_shut = True
+            self._is_shut, self._files = True, None
         for batch in self._batches if cancel_futures else []:
             for one in batch.waiting.copy().values():
                 one.future.cancel()

@@ -7,6 +7,7 @@ import functools
 import io
 import itertools
 import os
+import pickle
 import shutil
 import tarfile
 import tempfile
@@ -17,7 +18,7 @@ from typing import Any, NamedTuple
 
 import law
 
-from tess import comparing, places
+from tess import comparing, lawconfig, places
 from tess.command import UsageError
 from tess.executor import Executor
 from tess.task import TaskFailed
@@ -119,6 +120,7 @@ class _Proxy(law.workflow.base.BaseWorkflowProxy):  # type: ignore[misc]
     def run(self) -> None:
         super().run()
         grid, errors = Executor(**{"name": self.task.task_family, **self.task.tess_options()}), []
+        grid._prelude = pickle.dumps(lawconfig.Configuration())
         try:
             branches = {
                 grid.submit_on(functools.partial(_run, _Branch.of(branch)), *branch.tess_inputs()): branch

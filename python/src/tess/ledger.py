@@ -3,6 +3,7 @@
 So the names come back with the result, and nothing about the caller's folders has to be uploaded.
 """
 
+import functools
 import glob
 import os
 import re
@@ -39,9 +40,29 @@ class Ledger:
         # These are listed for a module or a pattern. ROOT and other Pythons do that with the first ones as they start.
         self._searched = {layout.working, *(os.path.dirname(path) for path in layout.sent if path.endswith(".py"))}
         self.gap = "" if self._file.startswith("/") else "a job ran on a machine that does not trace names"
+        self._is_traced = not self.gap
         self.lacks(forget=True)
+        for name in () if self._is_traced else ("stat", "lstat", "access"):
+            self._watch(name)
         sys.addaudithook(self._audit)
         sys.meta_path.append(self)
+
+    def _watch(self, name: str) -> None:
+        """Without a tracer, see at least what Python looks for. These functions of os have no audit event."""
+
+        @functools.wraps(original := getattr(os, name))
+        def watched(path: Any, *arguments: Any, **options: Any) -> Any:
+            if options.get("dir_fd") is None:
+                self._looked("M", path)
+            return original(path, *arguments, **options)
+
+        for able in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks, os.supports_effective_ids):
+            able.update([watched] * (original in able))
+        setattr(os, name, watched)
+
+    def _looked(self, kind: str, path: Any) -> None:
+        with suppress(TypeError, OSError):  # it is a descriptor, or the working folder has gone
+            self._records.add((kind, os.path.abspath(os.fsdecode(path))))
 
     def note(self, text: object) -> None:
         """Take note of a user's text. Packages try many names, and those count only if the user has them too."""
@@ -65,6 +86,8 @@ class Ledger:
         """The tracer sees that a folder is listed, but not for which of its names."""
         if event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
             self._records.add(("G", _pattern(event, arguments)))
+        elif event in ("open", "os.mkdir") and not self._is_traced:
+            self._looked("W" if event != "open" or arguments[2] & os.O_CREAT else "M", arguments[0])
         elif event in ("os.listdir", "os.scandir") and not isinstance(arguments[0], int):
             folder, caller = os.path.abspath(os.fsdecode(arguments[0] or ".")), sys._getframe(1)
             asker = f"{caller.f_globals.get('__name__')} {caller.f_code.co_name}"

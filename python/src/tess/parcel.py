@@ -16,6 +16,7 @@ from tess.chunk import Chunk
 from tess.command import UsageError
 
 NAME = "tess-map.pyz"
+TAKES_EMPTY_FILES = "tess_takes_empty_files"  # an attribute of a function that reads `chunk.url` itself
 
 # A pickled function is byte code, which another version of Python would misread.
 MAIN = """\

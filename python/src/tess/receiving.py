@@ -122,8 +122,11 @@ def _check_imports(plan: Plan, importer: modules.Importer, stand_ins: dict[str, 
             )
 
 
-def loads(data: bytes, is_in_place: bool = False) -> Received:
-    """Set up the own modules in this process, which must have one thread unless it has the caller's files in place."""
+def loads(data: bytes, is_in_place: bool = False, prelude: bytes = b"") -> Received:
+    """Set up the own modules in this process, which must have one thread unless it has the caller's files in place.
+
+    `prelude` is a pickled function that sets up what they may read as they are imported.
+    """
     plan, count = (unpickler := _Unpickler(data)).load()
     sys.meta_path.insert(0, importer := modules.Importer(plan.sources))
     stand_ins = {} if is_in_place else _enter(plan, importer)
@@ -131,6 +134,8 @@ def loads(data: bytes, is_in_place: bool = False) -> Received:
     for literal in (literal for source in plan.sources.values() for literal in reach.literals(source.code())):
         ledger.note(literal)
     handed = {(name, key): digest for (name, key), digest in plan.handed.items() if name or key not in os.environ}
+    if prelude:
+        pickle.loads(prelude)()
     kept.made |= _import(plan.imported, plan.environment)
     ledger.imported = ledger.lacks(forget=True)
     _check_imports(plan._replace(handed=handed), importer, stand_ins)

@@ -104,7 +104,8 @@ class Trial:
         dice, count = np.random.default_rng(0), len(among)
         suspects: Flat = {}
         for turn in range(ROUNDS):
-            entries = np.sort(dice.permutation(among)[: dice.integers(count // 3, count) if turn else count])
+            length = dice.integers(count // 3, count) if turn else 4 if self._are_few else count
+            entries = np.sort(dice.permutation(among)[:length])
             cut = int(len(entries) * dice.uniform(0.25, 0.75))
             if not (whole := _numbers(self._call(entries, 0, 2 * turn))):
                 return ""
@@ -169,20 +170,21 @@ def _apart(work: Callable[[], str]) -> str:
 
 
 class Trials:
-    """Has a trial made of a process's first range, and of later ones whose answer has a number that was 0 so far."""
+    """Has a trial made of the first range, and of those that are far longer or fill a number that was 0."""
 
     def __init__(self, work: parcel.Work, classes: dict[str, type]) -> None:
         self._work, self._classes = work, classes
-        self._left, self._entries = _MOST_TRIALS, 0
+        self._left, self._entries, self._longest = _MOST_TRIALS, 0, 0
         self._spare_seconds = 2.0  # for looking at answers
         self._filled: set[str] = set()
 
     def after(self, answer: object, events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
         self._entries += len(events)
         self._spare_seconds += seconds / 50
-        if not self._left or not ((news := self._news(answer)) or self._left == _MOST_TRIALS):
-            return
         count = min(len(events), _MOST_ENTRIES, int(len(events) * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
+        if not self._left or not ((news := self._news(answer)) or count >= 8 * self._longest):
+            return
+        self._longest = max(self._longest, count)
         trial, rare = Trial(self._work, self._classes, events, chunk), news if seconds < _RANGE_SECONDS else set()
         work = functools.partial(trial.flaw, count, self._entries, rare)
         try:

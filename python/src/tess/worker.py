@@ -119,6 +119,8 @@ class _Mapper:
 
     def _answers(self, url: str, first: int, last: int, evidence: Evidence) -> Iterator[Any]:
         friends = {name: (self._step.inputs[name], tree) for name, tree in self._trees.items()}
+        if last == 0 and getattr(self._work.fn, parcel.TAKES_EMPTY_FILES, None) is True:
+            yield self._call((), 0)
         for events in self._reader.chunks(url, friends, first, last):
             evidence.columns |= self._reader.found()
             evidence.optional.update(self._work.reading.optional)

@@ -1,0 +1,13 @@
+# 3318: on an untraced pilot, an Executor's call missed a file in silence
+
+**Found by** an independent model tester.
+
+**How it showed.** A call that reads `cut.txt` if it exists gave 0 for 25.
+
+**Cause.** Only the tracer recorded missed names, and a call did not say that it had none.
+
+**Fix.** Without a tracer the job notes what Python itself opens or looks for, so that the usual lack is refused, in `tess.map` too. Compiled code is still unseen, so any other result gives the `Unchecked` warning.
+
+**Test.** `test_without_a_tracer_a_lack_is_refused_and_the_rest_is_unchecked`.
+
+**Cost.** A wrapper around `os.stat` on such machines; not measured.
