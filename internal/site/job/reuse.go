@@ -17,12 +17,13 @@ type reusing struct {
 	runs   earlier.Runs
 	whole  *api.Reused    // if all of the job has been taken from another
 	hidden []outputs.File // which that one had
+	site   siteNotes
 }
 
 func (r *reusing) offers() []*api.Offer { return r.a.b.GetReuse().GetOffers() }
 
 func (r *reusing) loader() earlier.Loader {
-	return earlier.Loader{Fetch: r.a.runner.cfg.FetchEarlier, Spool: r.a.spool}
+	return earlier.Loader{Fetch: r.a.runner.cfg.FetchEarlier, Spool: r.a.spool, SameSite: r.sameSite}
 }
 
 // takeWhole returns the outputs of a job that is the same altogether, if they are to be had. That needs no software and no sandbox.
@@ -69,6 +70,7 @@ func (r *reusing) take(step int) bool {
 		return false
 	}
 	r.print(run.Printed[:], run.Resumed)
+	run.Site = r.site.fresh(run.Site)
 	if r.a.finish(run.Finished); r.a.progress.Next() < run.End { // it has been given back
 		return true
 	}
@@ -117,9 +119,15 @@ func (r *reusing) keep(files []outputs.File) (hidden []outputs.File, err error) 
 
 // pack makes the parcel of a job that has succeeded.
 func (r *reusing) pack(files []outputs.File) (_ *parcel.Parcel, err error) {
+	done := slices.Clone(r.a.progress.Done)
+	if r.a.progress.Done = done; len(done) > 0 { // the last run answers for the merge
+		done[len(done)-1].Site = slices.Concat(done[len(done)-1].Site, r.site.take())
+	}
+	noted := len(r.hidden) > 0 || slices.ContainsFunc(done, func(f saves.Finished) bool { return len(f.Site) > 0 })
 	if r.hidden, err = r.keep(files); err != nil {
 		return nil, err
 	} else if len(r.hidden) == 0 {
+		r.a.progress.Unvetted = r.a.progress.Unvetted || noted // nobody could check the site's files
 		return r.a.pack(files, nil)
 	}
 	return r.a.pack(slices.Concat(files, r.hidden), []byte(parcel.HidingNote))

@@ -87,6 +87,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	if !a.resident.Up() {
 		a.runner.debuggers.prepare(a.box, a.b, a.stderr)
+		a.box.NotesSystem = a.reusing.notesSystem()
 	}
 	record := a.startRecord(ctx)
 	w, err := a.newWatch(saveAfter, record)
@@ -129,6 +130,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
 	}
+	a.reusing.noteSite()
 	claimsSave := saveAfter > 0 && end.ExitCode == exitSaved
 	switch err := cmp.Or(err, record.check(end.code() != 0 && !claimsSave)); {
 	case result.OutOfMemory && (err == nil || errors.Is(err, errSignalled)): // the kernel kills the supervisor too

@@ -21,6 +21,10 @@ import (
 // the user's is alive in it, so its directories can be handled without races.
 // It is not safe for concurrent use.
 type Sandbox struct {
+	// NotesSystem, if set before Run, has SiteLookups cover the machine's programs and libraries too.
+	NotesSystem bool
+	lookups     atomic.Pointer[lookups]
+
 	owner      *Host
 	dir        string
 	tenant     Tenant

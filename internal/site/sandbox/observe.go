@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/internal/site/trace"
 )
 
@@ -37,7 +39,7 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		return nil, watchRoom(d.Dir), nil
 	}
 	var mu sync.Mutex
-	var ledger *os.File
+	var ledger, site *os.File
 	stopWatch := func() {}
 	opts = &trace.Options{Shared: k.Root == "", Disk: d.Run.Disk, Tell: func(e trace.Event, details string) {
 		raise(e, details)
@@ -54,6 +56,15 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		}
 		opts.Ledger = ledger
 	}
+	if len(d.Run.Site) > 0 {
+		fd, err := unix.FcntlInt(uintptr(d.fds[2]), unix.F_DUPFD_CLOEXEC, 0)
+		if err != nil {
+			ledger.Close()
+			return nil, nil, err
+		}
+		site = os.NewFile(uintptr(fd), "lookups")
+		opts.Ledger = io.MultiWriter(siteLedger{d.Run.Site, site}, cmp.Or(opts.Ledger, io.Discard))
+	}
 	if len(k.rebuilt) > 0 {
 		opts.Ledger = io.MultiWriter(k.rebuilt, cmp.Or(opts.Ledger, io.Discard))
 	}
@@ -61,6 +72,6 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 		mu.Lock()
 		defer mu.Unlock()
 		stopWatch()
-		_ = ledger.Close() // the program has read all that it will
+		_, _ = ledger.Close(), site.Close() // the program has read all that it will
 	}, nil
 }

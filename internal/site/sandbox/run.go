@@ -82,7 +82,11 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	var reading, writing []*os.File
 	var outlets []*outputCopier
 	err := errors.Join(c.awaitSupervisor(), c.cgroup.setLimit(c.groupLimit(cmd)))
-	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
+	writers, site := []io.Writer{cmd.Stdout, cmd.Stderr}, c.siteFolders()
+	if c.lookups.Store(&lookups{began: time.Now()}); len(site) > 0 {
+		writers = append(writers, c.lookups.Load())
+	}
+	for _, w := range writers {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
 			reading, writing = append(reading, r), append(writing, pipe)
@@ -101,7 +105,7 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	if err == nil {
 		run := &launch{
 			Args: cmd.Args, Env: cmd.Env, Memory: cmd.Memory, Threads: cmd.Threads, Disk: cmd.Disk, KillTicks: c.killTicks,
-			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger, Terminal: cmd.Terminal,
+			Barred: c.owner.guards.barred, Traced: traced, Ledger: ledger, Site: site, Terminal: cmd.Terminal,
 		}
 		err = c.link.send(order{Run: run, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, given...)
 	}

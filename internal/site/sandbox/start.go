@@ -18,15 +18,16 @@ import (
 // start starts the ordered program in a process group of its own. It is in the supervisor's session,
 // so it cannot use the pilot's terminal. done must be called when it has ended.
 func (k *supervisor) start(d delivery) (r *trace.Run, done func(), err error) {
-	if len(d.fds) < 2 { // the kernel drops those that it has no room for
+	pipes := 2 + min(len(d.Run.Site), 1)
+	if len(d.fds) < pipes { // the kernel drops those that it has no room for
 		return nil, nil, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
 	}
 	if len(d.Run.Args) == 0 {
 		return nil, nil, errors.New("the command is empty")
 	}
 	p := trace.Program{Args: d.Run.Args, Dir: d.Dir, Stdout: d.fds[0], Stderr: d.fds[1], Limits: map[int]unix.Rlimit{unix.RLIMIT_NOFILE: k.files}}
-	if len(d.fds) > 2 {
-		p.Stdin, p.Terminal = d.fds[2], d.Run.Terminal
+	if len(d.fds) > pipes {
+		p.Stdin, p.Terminal = d.fds[pipes], d.Run.Terminal
 	}
 	var searchPath string
 	p.Env, searchPath = lastWins(d.Run.Env)

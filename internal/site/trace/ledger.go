@@ -22,6 +22,14 @@ func Missed(record []byte) (path string, missed bool) {
 	return strings.CutPrefix(strings.TrimSuffix(string(record), "\x00"), string(missing))
 }
 
+// Listed returns the path of any record, and whether that says that it was listed.
+func Listed(record []byte) (path string, wasListed bool) {
+	if len(record) < 2 {
+		return "", false
+	}
+	return string(record[1 : len(record)-1]), kind(record[0]) == listed
+}
+
 const largestLedger = 64 << 20
 
 // anew is a name whose look-up has each record written once more, so that a program can tell its phases apart.

@@ -40,9 +40,11 @@ type keptFile struct {
 func Keep(runs []saves.Finished, output func(run int, name string) string) ([]outputs.File, error) {
 	var hidden []outputs.File
 	all := index{Version: indexVersion}
+	var site []saves.SiteFiles
 	for i, done := range runs {
 		run := keptRun{Finished: done}
-		run.Reused = nil
+		run.Reused, run.Site = nil, Unlike(done.Site, site)
+		site = append(site, run.Site...)
 		for _, f := range done.Outputs {
 			kept := keptFile{f.Name, output(i, f.Name)}
 			if kept.Member == "" { // a bare number, which no pattern for outputs fits if a client of release 0.6 fetches it

@@ -34,6 +34,8 @@ var errUnusable = errors.New("an earlier job's steps cannot be had")
 type Loader struct {
 	Fetch Fetcher
 	Spool *outputs.Spool
+	// SameSite is the function of that name, but gives up on folders that hang.
+	SameSite func([]saves.SiteFiles) bool
 }
 
 // A Run is one that an earlier job has made, with its steps numbered as in the job that takes it.
@@ -90,10 +92,11 @@ func (l Loader) runsOf(ctx context.Context, o *api.Offer, first, end int) (runs 
 	if err != nil {
 		return nil, err
 	}
-	var kept index
-	if err := json.Unmarshal(texts[2], &kept); err != nil || kept.Version != indexVersion {
-		return nil, fmt.Errorf("%w: its index is not of version %d", errUnusable, indexVersion)
+	kept, err := l.readIndex(texts[2])
+	if err != nil {
+		return nil, err
 	}
+	site := kept.site()
 	for i := range 2 { // past a cut, nobody knows which run printed what
 		texts[i], _, _ = bytes.Cut(texts[i], []byte(api.LogCut))
 	}
@@ -113,6 +116,7 @@ func (l Loader) runsOf(ctx context.Context, o *api.Offer, first, end int) (runs 
 			if run.First < max(first, int(same.GetFirst())) || run.End <= run.First || run.Skipped != nil || !run.cutFrom(texts, before.Printed) {
 				continue
 			}
+			run.Site = site
 			run.Reused = &saves.Origin{Task: o.GetWork().GetTask(), Job: o.GetWork().GetJob(), Step: before.End}
 			runs, taken = append(runs, run), append(taken, kept.Runs[i])
 			for _, f := range kept.Runs[i].Files {
@@ -131,6 +135,17 @@ func (l Loader) runsOf(ctx context.Context, o *api.Offer, first, end int) (runs 
 		}
 	}
 	return runs, nil
+}
+
+// readIndex fails unless the job's steps are of use on this machine.
+func (l Loader) readIndex(text []byte) (kept index, _ error) {
+	if err := json.Unmarshal(text, &kept); err != nil || kept.Version != indexVersion {
+		return kept, fmt.Errorf("%w: its index is not of version %d", errUnusable, indexVersion)
+	}
+	if site := kept.site(); len(site) > 0 && !l.SameSite(site) {
+		return kept, fmt.Errorf("%w: it read files of its machine's that differ here", errUnusable)
+	}
+	return kept, nil
 }
 
 // cutFrom takes what the run printed out of its job's logs, and reports whether they have all of that.
@@ -181,6 +196,15 @@ func (l Loader) job(ctx context.Context, o *api.Offer) (*Job, error) {
 		}
 		delete(files, f.Name)
 	}
+	if f, kept := files[indexName]; kept {
+		text, err := readAll(f)
+		if err != nil {
+			return nil, err
+		}
+		if _, err := l.readIndex(text); err != nil {
+			return nil, err
+		}
+	}
 	for _, f := range files {
 		job.Hidden = append(job.Hidden, f)
 	}
@@ -225,15 +249,20 @@ func (l Loader) files(ctx context.Context, o *api.Offer, names ...string) (map[s
 func (l Loader) consume(files ...outputs.File) (texts [][]byte, _ error) {
 	defer l.Spool.Drop(files)
 	for _, f := range files {
-		r, err := f.Open()
+		text, err := readAll(f)
 		if err != nil {
-			return nil, err
-		}
-		text, err := io.ReadAll(r)
-		if err := errors.Join(err, r.Close()); err != nil {
 			return nil, err
 		}
 		texts = append(texts, text)
 	}
 	return texts, nil
+}
+
+func readAll(f outputs.File) ([]byte, error) {
+	r, err := f.Open()
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(r)
+	return text, errors.Join(err, r.Close())
 }

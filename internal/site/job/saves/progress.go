@@ -19,7 +19,7 @@ type Progress struct {
 	Exited bool
 	// Resumed is set once the program has started from a state that the logs may not match.
 	Resumed bool
-	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it. Such work is not reused.
+	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it, or if it has read files of a site's that are not noted. Such work is not reused.
 	Unvetted bool
 	Stale    []outputs.File // earlier states, which a save in flight may still read
 }
@@ -35,11 +35,19 @@ type Finished struct {
 	// With --entries: how many it covered, and how many its input has. An earlier release's save says neither.
 	Entries int64  `json:"entries,omitempty"`
 	Of      *int64 `json:"of,omitempty"`
+	// Site has what it looked up in its machine's own folders, and no earlier run of its attempt had.
+	Site []SiteFiles `json:"site,omitempty"`
 	// As of its end, for going back to it:
 	Printed [2]int64      `json:"printed"` // on stdout and stderr
 	Ran     time.Duration `json:"ran_ns"`
 
 	Outputs []outputs.File `json:"-"` // the parcel has them
+}
+
+// SiteFiles says how some names were on a machine. See package earlier.
+type SiteFiles struct {
+	Names  []byte `json:"names"`
+	Digest []byte `json:"digest"`
 }
 
 // Origin is where a run that was not made again began in a committed job.

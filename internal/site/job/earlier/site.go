@@ -1,0 +1,92 @@
+package earlier
+
+import (
+	"bytes"
+	"compress/flate"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/site/job/saves"
+)
+
+// No key covers a site's own libraries. So a job notes which of their names it has looked up, and what was there.
+// Its steps are reused only on a machine where each name still leads to a file of that size and date, or to nothing as it did.
+
+// NoteSite returns how some names are now. It fails if a file has changed since a time, since a program may have read either version.
+// A name that ends in a slash stands for a folder's list of names.
+func NoteSite(names []string, since time.Time) (saves.SiteFiles, error) {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // none of these can fail
+	_, _ = io.WriteString(w, strings.Join(names, "\x00"))
+	_ = w.Close()
+	digest, err := digestOf(names, since)
+	return saves.SiteFiles{Names: packed.Bytes(), Digest: digest}, err
+}
+
+// SameSite reports whether this machine has the names as they were noted.
+func SameSite(noted []saves.SiteFiles) bool {
+	const most = 64 << 20
+	return !slices.ContainsFunc(noted, func(s saves.SiteFiles) bool {
+		names, unread := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(s.Names)), most))
+		digest, err := digestOf(strings.Split(string(names), "\x00"), time.Time{})
+		return unread != nil || err != nil || !bytes.Equal(digest, s.Digest)
+	})
+}
+
+// pythonCache is a folder that comes and goes, and changes no result.
+const pythonCache = "__pycache__"
+
+func digestOf(names []string, since time.Time) ([]byte, error) {
+	h := sha256.New()
+	for _, name := range names {
+		if strings.Contains(name, pythonCache) {
+			continue
+		}
+		info, err := os.Stat(name)
+		var entries []fs.DirEntry
+		if err == nil && strings.HasSuffix(name, "/") {
+			entries, err = os.ReadDir(name)
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
+			fmt.Fprintln(h, "nothing")
+		case err != nil:
+			return nil, err
+		case !info.Mode().IsRegular():
+			for _, entry := range entries {
+				if entry.Name() != pythonCache {
+					fmt.Fprint(h, entry.Name(), "/")
+				}
+			}
+			fmt.Fprintln(h, info.Mode().Type())
+		case !since.IsZero() && info.Sys().(*syscall.Stat_t).Ctim.Nano() > since.UnixNano():
+			return nil, fmt.Errorf("%s changed during the run", name)
+		default:
+			fmt.Fprintln(h, info.Size(), info.ModTime().UnixNano())
+		}
+	}
+	return h.Sum(nil), nil
+}
+
+// site returns what all of a job's runs have noted, each note once.
+func (x index) site() (all []saves.SiteFiles) {
+	for _, run := range x.Runs {
+		all = append(all, Unlike(run.Site, all)...)
+	}
+	return all
+}
+
+// Unlike returns the notes that are not among others.
+func Unlike(notes, others []saves.SiteFiles) []saves.SiteFiles {
+	return slices.DeleteFunc(slices.Clone(notes), func(s saves.SiteFiles) bool {
+		return slices.ContainsFunc(others, func(o saves.SiteFiles) bool { return bytes.Equal(s.Digest, o.Digest) && bytes.Equal(s.Names, o.Names) })
+	})
+}

@@ -1,0 +1,70 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/job/earlier"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// storing runs a job, and has the machine's later offers stand for its result.
+func (m *machine) storing(b *api.Binding) {
+	a := m.runner.NewAttempt(b, Options{})
+	defer a.Close()
+	report, p := a.Run(m.t.Context())
+	all, err := io.ReadAll(p.Open())
+	if err != nil || !report.GetUsage().GetVetted() {
+		m.t.Fatal(report, err)
+	}
+	m.runner.cfg.FetchEarlier = earlier.Fetcher(func(_ context.Context, _ *api.Offer, dir string, names ...string) (*parcel.Manifest, error) {
+		if len(names) == 0 {
+			return p.Manifest, nil
+		}
+		made := os.Mkdir(dir, 0o700)
+		root, err := os.OpenRoot(dir)
+		if err != nil {
+			return nil, errors.Join(made, err)
+		}
+		defer root.Close()
+		return p.Manifest, p.Unpack(root, p.Files, func(offset int64) io.Reader { return bytes.NewReader(all[offset:]) })
+	})
+}
+
+func TestStepsAreReusedOnlyWhileTheSitesFilesAreTheSame(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newTracingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	change := func(script string) {
+		must(t, exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; umask 22; `+script, site).Run())
+	}
+	b := shell(`cat $1/lib $1/override; ls $1/plugins >out`, site)
+	b.Program.Outputs, b.Program.Merge = []string{"out"}, []string{"sh", "-c", "cat " + site + "/merger {parts} >{output}"}
+	for script, same := range map[string]bool{
+		"touch unrelated; mkdir plugins/__pycache__": true,
+		"echo 2.25 >lib": false, "touch override": false, "touch plugins/new": false, "echo >merger": false,
+	} {
+		change("rm -rf ./*; mkdir plugins; echo 1.0 >lib; touch merger")
+		b.Reuse = &api.Reuse{KeepSteps: true}
+		m.storing(b)
+		change(script)
+		for _, whole := range []bool{true, false} {
+			b.Reuse.Offers = []*api.Offer{{Vetted: true, Work: &api.Reused{Task: 1, Whole: whole, Steps: []*api.SameSteps{{End: 1}}}}}
+			if u := m.run(b).GetUsage(); (len(u.GetReused()) > 0) != same || !u.GetVetted() {
+				t.Errorf("after %q, with a whole job on offer %t, it reports %v", script, whole, u)
+			}
+		}
+	}
+	if b.Reuse = nil; m.run(b).GetUsage().GetVetted() || !m.run(shell("true")).GetUsage().GetVetted() {
+		t.Error("a job that keeps no notes must be vetted just if it has read nothing of the site's")
+	}
+}
