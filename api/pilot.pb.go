@@ -1022,7 +1022,8 @@ type Usage struct {
 	Reused          []*Reused              `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`                                   // of a job that has succeeded: what it took from others
 	KeptSteps       bool                   `protobuf:"varint,311,opt,name=kept_steps,json=keptSteps,proto3" json:"kept_steps,omitempty"`           // its object also holds what each step made, for later jobs to reuse
 	FailedRun       *StepRange             `protobuf:"bytes,312,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`            // the steps of the run of the program that ended it
-	Vetted          bool                   `protobuf:"varint,313,opt,name=vetted,proto3" json:"vetted,omitempty"`                                  // no pilot of release 0.7 or before had a hand in its work. Those could commit a wrong result, so only such work is reused.
+	Vetted          bool                   `protobuf:"varint,313,opt,name=vetted,proto3" json:"vetted,omitempty"`                                  // it may be reused: no pilot of release 0.7 or before had a hand in it, and it notes what it read of a site's mounts
+	Untraced        bool                   `protobuf:"varint,314,opt,name=untraced,proto3" json:"untraced,omitempty"`                              // some of its work was done without tracing, so a brief fault may have gone unseen
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1207,6 +1208,13 @@ func (x *Usage) GetFailedRun() *StepRange {
 func (x *Usage) GetVetted() bool {
 	if x != nil {
 		return x.Vetted
+	}
+	return false
+}
+
+func (x *Usage) GetUntraced() bool {
+	if x != nil {
+		return x.Untraced
 	}
 	return false
 }
@@ -2228,6 +2236,7 @@ type Offer struct {
 	Capability    string                 `protobuf:"bytes,3,opt,name=capability,proto3" json:"capability,omitempty"`                    // a store token that reads it
 	ResumedLog    bool                   `protobuf:"varint,4,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"` // as in its Usage
 	Vetted        bool                   `protobuf:"varint,5,opt,name=vetted,proto3" json:"vetted,omitempty"`                           // likewise
+	Untraced      bool                   `protobuf:"varint,6,opt,name=untraced,proto3" json:"untraced,omitempty"`                       // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2293,6 +2302,13 @@ func (x *Offer) GetResumedLog() bool {
 func (x *Offer) GetVetted() bool {
 	if x != nil {
 		return x.Vetted
+	}
+	return false
+}
+
+func (x *Offer) GetUntraced() bool {
+	if x != nil {
+		return x.Untraced
 	}
 	return false
 }
@@ -3429,7 +3445,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xc2\x05\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xdf\x05\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -3461,7 +3477,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"kept_steps\x18\xb7\x02 \x01(\bR\tkeptSteps\x122\n" +
 	"\n" +
 	"failed_run\x18\xb8\x02 \x01(\v2\x12.tess.v1.StepRangeR\tfailedRun\x12\x17\n" +
-	"\x06vetted\x18\xb9\x02 \x01(\bR\x06vettedJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
+	"\x06vetted\x18\xb9\x02 \x01(\bR\x06vetted\x12\x1b\n" +
+	"\buntraced\x18\xba\x02 \x01(\bR\buntracedJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +
@@ -3570,7 +3587,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05Reuse\x12\x1d\n" +
 	"\n" +
 	"keep_steps\x18\x01 \x01(\bR\tkeepSteps\x12&\n" +
-	"\x06offers\x18\x02 \x03(\v2\x0e.tess.v1.OfferR\x06offers\"\xae\x01\n" +
+	"\x06offers\x18\x02 \x03(\v2\x0e.tess.v1.OfferR\x06offers\"\xca\x01\n" +
 	"\x05Offer\x12#\n" +
 	"\x04work\x18\x01 \x01(\v2\x0f.tess.v1.ReusedR\x04work\x12'\n" +
 	"\x06stored\x18\x02 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1e\n" +
@@ -3579,7 +3596,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"capability\x12\x1f\n" +
 	"\vresumed_log\x18\x04 \x01(\bR\n" +
 	"resumedLog\x12\x16\n" +
-	"\x06vetted\x18\x05 \x01(\bR\x06vetted\"\x96\x01\n" +
+	"\x06vetted\x18\x05 \x01(\bR\x06vetted\x12\x1a\n" +
+	"\buntraced\x18\x06 \x01(\bR\buntraced\"\x96\x01\n" +
 	"\x06Reused\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12(\n" +

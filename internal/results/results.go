@@ -73,7 +73,9 @@ type Job struct {
 	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
 	// Resumed are the logs among them that go on from a save made on --save-signal, and may repeat or lack lines there.
 	Resumed []string `json:"resumed,omitempty"`
-	Reused  []Reused `json:"reused,omitempty"`
+	// Untraced says that some of its work was done without tracing, so a brief fault or a stray signal may have gone unseen.
+	Untraced bool     `json:"untraced,omitempty"`
+	Reused   []Reused `json:"reused,omitempty"`
 }
 
 // File describes one of a job's files.
@@ -107,6 +109,7 @@ func Describe(job *api.Job, lineage *api.Lineage, files []File, cut []string) Jo
 	}
 	attempt := Attempt(job)
 	entry.MadeBy, entry.Reused = attempt.GetId().GetTask(), ReusedBy(job)
+	entry.Untraced = attempt.GetUsage().GetUntraced()
 	for _, code := range lineage.GetCode() {
 		if code.GetTask() == entry.MadeBy {
 			entry.Sent = code.GetSent()

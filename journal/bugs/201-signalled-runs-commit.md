@@ -13,3 +13,5 @@
 **Cost.** A job commits up to 250 ms later; its slot is free meanwhile. On a busy machine with 4 slots, one `echo` took 0.30 s against 0.05 s, and 300 of them 2.7 s against 0.7 s (one run each). With all of this release's fixes, an idle machine ran 876 trivial jobs a second against 2,151. A run that ends less than 250 ms before such a signal runs again. With a lease under 2 s, steps pause for their saves.
 
 **Since 0.7.** [Jobs are now traced](../tracing.md), so each signal's sender is known (`TestNothingIsCommittedOfARunWhoseProgramAloneWasSignalled`). The fix above is left for runs that cannot be, where a signal to the program alone is still not seen.
+
+**Still open for untraced runs.** The kernel tells only a program and its tracer, so I found nothing more to watch. Such a job is now marked `untraced` in the manifest, through saves, parts and reuse (`TestAJobSaysIfAnyOfItsStepsWasUntraced`). That is no fix, and `TestAnUntracedRunWhoseChildIsKilled` is expected to fail.

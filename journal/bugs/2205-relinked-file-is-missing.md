@@ -15,3 +15,5 @@
 **Left open at first.** The deeper link. No fix was built. To find such links takes a walk of the whole mount. To spoil a run at each removed folder misses a site that keeps `v1`, and fails sound work beside scratch folders (1986).
 
 **Since.** Mounts are [shown whole](../mounts.md), and the code and tests named here went with the views that caused this.
+
+**Untraced runs.** A few folders, such as the top of `/etc`, are still rebuilt. After an untraced run the pilot now compares their names with those from before, and discards the run if there is a new one (`TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept`). It does so only in a job's first three attempts, or a busy folder would fail sound work, so a later attempt can still miss a name. Beside such a folder a job may run four times.

@@ -49,6 +49,7 @@ func (b *Builder) reuse(p *queue.Piece) (*api.Reuse, error) {
 		work.Task = cmp.Or(v.Info.GetRetryOf(), v.ID) // as users know it
 		reuse.Offers = append(reuse.Offers, &api.Offer{
 			Work: work, Stored: winner.GetStored(), ResumedLog: winner.GetUsage().GetResumedLog(), Vetted: winner.GetUsage().GetVetted(),
+			Untraced:   winner.GetUsage().GetUntraced(),
 			Capability: b.keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: winner.GetStored().GetObject()}),
 		})
 	}

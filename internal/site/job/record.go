@@ -92,7 +92,19 @@ func (r record) check(failed bool) error {
 	work := time.Since(*r.checked)
 	*r.checked = time.Now()
 	return cmp.Or(r.a.setup.held.Check(work), local.Reread(r.a.shown...), r.a.box.CheckCopies(), r.a.inputs.Check(), r.a.box.Outdated(0), r.spoilt(), cramped(r.a.box, failed),
-		signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
+		r.missedNames(), signalled(r.a.box, trace.Struck), debugged(r.a.box, failed), r.leftRead(failed))
+}
+
+// missedNames fails an untraced run if its sandbox lacks a name that the machine has gained. Some folders gain names
+// all the time, so after a few attempts a job does with the folder as it was when the sandbox was built.
+func (r record) missedNames() error {
+	const few = 3
+	box, id := r.a.box, r.a.b.GetId()
+	if box.Traces() || cmp.Or(uint32(id.GetHandout()), id.GetAttempt()) > few { // a handout goes by its ticket's number
+		return nil
+	}
+	_, err := unlessSilent(r.a.setup, "the folders that it shows to jobs", func() (bool, error) { return true, box.Gained() }, nil)
+	return err
 }
 
 // leftRead fails a run that has left a read which its task demands whole, unless the program has failed with a reason of its own.

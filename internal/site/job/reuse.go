@@ -52,7 +52,7 @@ func (r *reusing) load(ctx context.Context) error {
 	if len(r.offers()) == 0 {
 		return nil
 	}
-	r.a.progress.Unvetted = !r.vetted()
+	r.takeMarks()
 	end, _ := r.a.span.Limit()
 	return r.a.waitFor(ctx, func(ctx context.Context) (err error) {
 		r.runs, err = r.loader().Runs(ctx, r.offers(), r.a.progress.Next(), end)
@@ -133,14 +133,18 @@ func (r *reusing) pack(files []outputs.File) (_ *parcel.Parcel, err error) {
 	return r.a.pack(slices.Concat(files, r.hidden), []byte(parcel.HidingNote))
 }
 
-// vetted reports whether the job's work may be reused in its turn. A leader of release 0.7 offers work that may not.
-func (r *reusing) vetted() bool {
-	return !r.a.progress.Unvetted && !slices.ContainsFunc(r.offers(), func(o *api.Offer) bool { return !o.GetVetted() })
+// takeMarks gives the job the doubts of the work that it is offered. A leader of release 0.7 offers work that is not vetted.
+func (r *reusing) takeMarks() {
+	p := &r.a.progress
+	for _, o := range r.offers() {
+		p.Unvetted, p.Untraced = p.Unvetted || !o.GetVetted(), p.Untraced || o.GetUntraced()
+	}
 }
 
 // describe says what a job that has been packed took from others, and whether it keeps its steps.
 func (r *reusing) describe(u *api.Usage) {
-	u.KeptSteps, u.Vetted = len(r.hidden) > 0, r.vetted()
+	r.takeMarks()
+	u.KeptSteps, u.Vetted, u.Untraced = len(r.hidden) > 0, !r.a.progress.Unvetted, r.a.progress.Untraced
 	if r.whole != nil {
 		u.Reused = []*api.Reused{r.whole}
 		return

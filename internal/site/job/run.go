@@ -89,6 +89,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		a.runner.debuggers.prepare(a.box, a.b, a.stderr)
 		a.box.NotesSystem = a.reusing.notesSystem()
 	}
+	a.progress.Untraced = a.progress.Untraced || !a.box.Traces()
 	record := a.startRecord(ctx)
 	w, err := a.newWatch(saveAfter, record)
 	if err != nil {

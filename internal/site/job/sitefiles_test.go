@@ -68,3 +68,29 @@ func TestStepsAreReusedOnlyWhileTheSitesFilesAreTheSame(t *testing.T) {
 		t.Error("a job that keeps no notes must be vetted just if it has read nothing of the site's")
 	}
 }
+
+func TestAnUntracedRunThatMissesWhatTheHostHasAddedIsNotKept(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newMachine(t, untraced, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	b := shell(pause+`[ ! -e $1/new ]`, site)
+	b.Software = &api.Shown{Path: site + "/tools", Tree: m.tree(map[string]string{"tool": "t"})}
+	o := m.runDisturbed(b, Options{}, func(*Attempt) { must(t, os.WriteFile(site+"/new", nil, 0o644)) })
+	o.ends(machineAtFault, site+"/new after")
+	b.Program.Command[2] = "[ -e $1/new ]"
+	m.run(b).gives(nil)
+}
+
+func TestAJobSaysIfAnyOfItsStepsWasUntraced(t *testing.T) {
+	m, b := newTracingMachine(t), shell(`[ $1 = 0 -o "$TESS_TRACE" != 0 ]`, "{slice}")
+	b.Program.Slices, b.Program.Env = 2, map[string]string{"TESS_TRACE": "0"}
+	m.run(b).ends(failed, "step 2")
+	b.Program.Env, b.Id.Attempt, b.Resume = nil, 2, []*api.Resume{{Attempt: 1}}
+	resumed := m.run(b).GetUsage()
+	if b.Resume = nil; !resumed.GetUntraced() || m.run(b).GetUsage().GetUntraced() {
+		t.Errorf("only the job that goes on from an untraced step must say so, and it reports %v", resumed)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/site/trace"
 )
 
@@ -50,4 +51,14 @@ signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_RE
 			}
 		}
 	})
+}
+
+func TestATimedWaitThatAnIgnoredSignalInterrupts(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	out := saidByPython(t, c, `
+import ctypes, select, signal
+signal.signal(signal.SIGALRM, signal.SIG_IGN); signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+poll = select.epoll(); print(ctypes.CDLL(None).epoll_wait(poll.fileno(), ctypes.create_string_buffer(16), 1, 20_000))`)
+	bugtest.Shows(t, out == "-1", "2291: the wait gives EINTR", out)
 }

@@ -1,8 +1,11 @@
 package sandbox
 
 import (
+	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -40,8 +43,38 @@ func (folders hostFolders) Write(record []byte) (int, error) {
 		at := places[len(places)-1]
 		if dir := folders[filepath.Dir(at)]; dir != nil && unix.Lstat(at, new(unix.Stat_t)) != nil &&
 			unix.Fstatat(int(dir.Fd()), filepath.Base(at), new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW) == nil {
-			raise(trace.FileFailed, "the machine made "+at+" after the job's sandbox was built")
+			raise(trace.FileFailed, madeLater(at))
 		}
 	}
 	return len(record), nil
+}
+
+// namesOfRebuilt lists the host's side of each such folder.
+func namesOfRebuilt(plan []mount) map[string][]string {
+	names := map[string][]string{}
+	for _, m := range plan {
+		if dir := cmp.Or(m.Source, m.Target); m.Kind == hidden && (m.Source != "" || dir == settings) {
+			names[dir], _ = firstNames(dir, -1) // if that fails, any name is new
+		}
+	}
+	return names
+}
+
+// Gained fails if the host has added a name to such a folder, which a program that was not traced may have missed. The sandbox is then outdated.
+func (c *Sandbox) Gained() error {
+	b := &c.bound
+	for dir, before := range b.rebuilt {
+		now, _ := firstNames(dir, -1) // one that has gone has gained nothing
+		if added := slices.DeleteFunc(now, func(name string) bool { return slices.Contains(before, name) }); len(added) > 0 {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.replaced = errors.New(madeLater(filepath.Join(dir, added[0])))
+			return b.replaced
+		}
+	}
+	return nil
+}
+
+func madeLater(path string) string {
+	return "the machine made " + path + " after the job's sandbox was built"
 }

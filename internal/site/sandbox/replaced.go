@@ -19,7 +19,8 @@ import (
 type boundFolders struct {
 	mu sync.Mutex
 	folders
-	far      folders // on disks that may hang
+	far      folders             // on disks that may hang
+	rebuilt  map[string][]string // the names in each folder that is not shown whole
 	looked   time.Time
 	replaced error
 }
@@ -67,7 +68,7 @@ func (b *boundFolders) watch(plan []mount, dir string) error {
 		_, disk := resolveNear(path, far, nil)
 		return disk == ""
 	}
-	b.folders, b.far = newFolders(), newFolders()
+	b.folders, b.far, b.rebuilt = newFolders(), newFolders(), namesOfRebuilt(plan)
 	for _, m := range onTop {
 		if m.Kind != readOnly || m.Apart || !m.Entry && !m.Shared {
 			continue

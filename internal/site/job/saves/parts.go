@@ -56,7 +56,7 @@ func Gather(ctx context.Context, merge *api.Binding, load PartLoader, spool *out
 			s.Done[i].Printed[1] += stderr.Mark().Written
 		}
 		all.Done, all.Resumed = append(all.Done, s.Done...), all.Resumed || s.Resumed
-		all.Unvetted = all.Unvetted || s.Unvetted
+		all.Unvetted, all.Untraced = all.Unvetted || s.Unvetted, all.Untraced || s.Untraced
 		if err := s.AppendLogs(stdout, stderr); err != nil {
 			return all, err
 		}

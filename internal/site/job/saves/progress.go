@@ -21,6 +21,8 @@ type Progress struct {
 	Resumed bool
 	// Unvetted is set if a pilot of release 0.7 or before has had a hand in it, or if it has read files of a site's that are not noted. Such work is not reused.
 	Unvetted bool
+	// Untraced is set if some run was.
+	Untraced bool
 	Stale    []outputs.File // earlier states, which a save in flight may still read
 }
 

@@ -39,15 +39,16 @@ const noteVersion = 3
 
 // note is the part of a save that is not files.
 type note struct {
-	Version int           `json:"version"`
-	Count   int           `json:"steps"` // of finished runs
-	Ran     time.Duration `json:"ran_ns"`
-	First   int           `json:"first,omitempty"`
-	Runs    []Finished    `json:"runs,omitempty"`
-	State   []shaped      `json:"state,omitempty"`
-	Exited  bool          `json:"exited,omitempty"`
-	Resumed bool          `json:"resumed,omitempty"`
-	Vetted  bool          `json:"vetted,omitempty"`
+	Version  int           `json:"version"`
+	Count    int           `json:"steps"` // of finished runs
+	Ran      time.Duration `json:"ran_ns"`
+	First    int           `json:"first,omitempty"`
+	Runs     []Finished    `json:"runs,omitempty"`
+	State    []shaped      `json:"state,omitempty"`
+	Exited   bool          `json:"exited,omitempty"`
+	Resumed  bool          `json:"resumed,omitempty"`
+	Vetted   bool          `json:"vetted,omitempty"`
+	Untraced bool          `json:"untraced,omitempty"`
 }
 
 // shaped is a piece of state in a note. Its name need not be text.
@@ -68,7 +69,7 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 		}
 	}
 	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
-	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted}
+	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced}
 	for _, f := range s.State {
 		if f.Shape != nil {
 			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
@@ -89,7 +90,7 @@ func readNote(text []byte) (*Save, error) {
 	if n.Version < 1 || n.Version > noteVersion {
 		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted}}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}
