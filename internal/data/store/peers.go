@@ -64,6 +64,7 @@ func (s *server) every(ctx context.Context, step func() (more bool)) error {
 func (s *server) watchPeers(ctx context.Context) error {
 	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
 	var settled time.Time
+	records := map[string]record{}
 	return s.every(ctx, func() bool {
 		others := s.partners("")
 		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, restarting: map[string]bool{},
@@ -71,6 +72,13 @@ func (s *server) watchPeers(ctx context.Context) error {
 		answers := s.greet(ctx, others)
 		for _, peer := range others {
 			name := peer.GetName()
+			_, failed := s.unanswered.LoadAndDelete(name)
+			idle := s.view.Load() != nil && s.view.Load().equal(s.surveyed.Load())
+			records[name] = records[name].after(answers[name].Generation, failed, idle, time.Now(), graceLeases*s.Directory().Lease())
+			if records[name].shunned {
+				delete(answers, name)
+				awaySince[name] = records[name].first
+			}
 			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
 			if standing := answers[name].Standing; standing != nil {
 				v.statuses[name] = standing.Status

@@ -110,3 +110,19 @@ func TestTwoStoresOfOneSiteCommitWhileTheOtherSiteCrawls(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowThirdCopyHoldsNoCommit(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 120, Copies: 3}, anyAddress, Config{}, "s0", "s1", "s2")
+	waittest.Until(t, "the first surveys", g.surveyed)
+	slow := g.stores[0]
+	slow.intake.Store(newLink(8000))
+	defer slow.intake.Store(nil)
+	object := g.named(1, slow, 2)
+	ctx, cancel := context.WithTimeout(t.Context(), 55*time.Second) // before anybody would give it up as stuck
+	defer cancel()
+	stored, err := g.client.Put(ctx, g.capability(&api.Claims{WriteObject: object}), object, parceltest.Files{"f": parceltest.Noise(object, 1<<20)}.Parcel(t))
+	check(t, err)
+	slow.intake.Store(nil)
+	g.awaitCopies(3, []*api.Stored{stored})
+}

@@ -167,7 +167,13 @@ func (s *server) countNearby(ctx context.Context, v *view, ids []packs.ID) ([]ho
 	if len(lacking) == 0 {
 		return found, nil
 	}
-	again, err := s.count(ctx, v, v.up, lacking)
+	soon, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	defer time.AfterFunc(max(s.Directory().Lease()/2, 2*s.patience()), giveUp).Stop()
+	again, err := s.count(soon, v, v.up, lacking)
+	if err != nil && soon.Err() != nil { // a copy too many is better than a repair at the pace of another region's link
+		return found, ctx.Err()
+	}
 	for i, h := range again {
 		found[places[i]] = h
 	}
@@ -184,6 +190,9 @@ func (s *server) count(ctx context.Context, v *view, peers []*api.Node, ids []pa
 	answers := s.ask(ctx, peers, ids)
 	for _, peer := range peers {
 		if answers[peer.GetName()].Generation != v.peers[peer.GetName()].generation {
+			if _, answered := answers[peer.GetName()]; !answered {
+				s.unanswered.Store(peer.GetName(), true)
+			}
 			s.greetings.heard(peer.GetName(), answers[peer.GetName()].Generation)
 			return nil, errPeerChanged
 		}
@@ -341,9 +350,9 @@ func lackOf(holders []*api.Node) lack {
 	return furtherCopy
 }
 
-// completeCopies follows an upload that two stores have synced. Where the grid keeps more, it makes them before the upload is answered,
-// so that each committed output either has its copies or is known to lack some. A second site, if that was passed over, is left to the backlog.
-func (s *server) completeCopies(ctx context.Context, id packs.ID, holders []*api.Node) {
+// completeCopies follows an upload that two stores have synced. Where the grid keeps more, it makes them before the upload is answered, unless
+// that is slow. So each committed output either has its copies or is known to lack some. A second site, if that was passed over, is left to the backlog.
+func (s *server) completeCopies(ctx context.Context, id packs.ID, size int64, holders []*api.Node) {
 	policy, v := placement.Of(s.Directory()), s.view.Load()
 	switch {
 	case policy.Copies == placement.Least:
@@ -353,6 +362,10 @@ func (s *server) completeCopies(ctx context.Context, id packs.ID, holders []*api
 	case v == nil || v.policy != policy:
 		s.backlog.add(entry{id: id, lack: unknown})
 	default:
+		const bytesPerS = 20e6
+		ctx, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		defer time.AfterFunc(2*storeclient.LateAfter(s.patience())+api.Duration(float64(size)/bytesPerS), giveUp).Stop()
 		if left := (repair{server: s, view: v}).mend(ctx, id, placement.Staying(holders)); left != nil {
 			s.backlog.add(*left)
 		}

@@ -66,21 +66,22 @@ type server struct {
 	courier *courier.Courier
 	boot    string // random, so that peers notice each start
 
-	view      atomic.Pointer[view]
-	surveyed  atomic.Pointer[view] // of the last survey to end
-	surveys   atomic.Uint64        // begun
-	greetings greetings
-	leftSite  tally // bytes sent to stores at other sites
-	ration    ration
-	backlog   backlog
-	uploading uploading
-	partials  partials
-	leaving   leaving
-	damage    atomic.Pointer[damage]
-	audited   atomic.Pointer[storeclient.Generations] // kept for the matchmakers
-	revivals  atomic.Uint64                           // batches of tombstones in which a restore lifted some
-	caughtUp  atomic.Bool                             // it has had every tombstone up to some time since it started
-	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
+	view       atomic.Pointer[view]
+	surveyed   atomic.Pointer[view] // of the last survey to end
+	surveys    atomic.Uint64        // begun
+	greetings  greetings
+	unanswered sync.Map // the stores, by name, that have failed a count since the last view
+	leftSite   tally    // bytes sent to stores at other sites
+	ration     ration
+	backlog    backlog
+	uploading  uploading
+	partials   partials
+	leaving    leaving
+	damage     atomic.Pointer[damage]
+	audited    atomic.Pointer[storeclient.Generations] // kept for the matchmakers
+	revivals   atomic.Uint64                           // batches of tombstones in which a restore lifted some
+	caughtUp   atomic.Bool                             // it has had every tombstone up to some time since it started
+	refused    atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
 	surplusSeen atomic.Bool // since the last pass of shedSurplus began
 	surplusOn   sync.Map    // the other stores, by name, that are yet to be told of one

@@ -1,0 +1,34 @@
+package store
+
+import (
+	"cmp"
+	"time"
+)
+
+// A record says whether a store is fitful. One that answers only now and then would break off every survey, and get a new
+// grace with each answer. So once that has gone on for a whole grace, it counts as away until a survey has ended without it.
+type record struct {
+	generation  string
+	first, last time.Time // failures, of a run with no gap as long as a grace
+	relapses    int
+	answered    bool // the last greeting
+	shunned     bool
+}
+
+// after takes a greeting's answer, which is empty if there was none, and whether the store has failed a count since the last.
+func (r record) after(generation string, failedCount, surveyed bool, now time.Time, grace time.Duration) record {
+	const fitful = 3
+	if generation != "" && generation != r.generation || now.Sub(r.last) > grace && (surveyed || !r.shunned) {
+		r = record{generation: cmp.Or(generation, r.generation)}
+	}
+	if generation == "" || failedCount {
+		if r.last = now; r.first.IsZero() {
+			r.first = now
+		} else if r.answered {
+			r.relapses++
+		}
+		r.shunned = r.relapses >= fitful && now.Sub(r.first) > grace
+	}
+	r.answered = generation != ""
+	return r
+}

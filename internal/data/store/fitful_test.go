@@ -1,0 +1,57 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+)
+
+func TestOnlyAStoreThatKeepsFailingCountsAsAwayWhileItAnswers(t *testing.T) {
+	// Each second it answers (.), is silent (_), fails a count (x) or has started again (n).
+	for story, want := range map[string]bool{
+		".xxxxxxxx": true, "._._._._._.": true, ".xxxxxxxx.......": false, ".xxxxxxxxn": false, ".x__________.": false, ".xxx....": false,
+	} {
+		var r record
+		for i, event := range story {
+			r = r.after(map[rune]string{'.': "1", 'x': "1", 'n': "2"}[event], event == 'x', true, time.Unix(int64(i), 0), 5*time.Second)
+		}
+		if r.shunned != want {
+			t.Errorf("after %s it is shunned: %t", story, r.shunned)
+		}
+	}
+}
+
+// Greetings pass the far store's link, and a list of objects does not.
+func TestAFarStoreThatOnlyGreetsStopsNoRepair(t *testing.T) {
+	t.Parallel()
+	t.Run("it fails", func(t *testing.T) { testOnlyGreets(t, false) })
+	t.Run("it trickles", func(t *testing.T) { testOnlyGreets(t, true) })
+}
+
+func testOnlyGreets(t *testing.T, trickles bool) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "c0", "c1", "r1-a")
+	all, far := g.putMany(1, 20), g.stores[2]
+	far.stop()
+	n := g.Join(&api.Node{Name: far.Name, Role: api.Role_ROLE_STORE, Region: far.Region, Site: far.Site, Address: far.Address}, far.Dir)
+	n.Handle("POST "+storeclient.HoldsPath, (&server{Node: n}).answer(func(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+		if !r.URL.Query().Has("brief") {
+			for ; trickles && r.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+				beat.Moved()
+			}
+			return nil, refuse(http.StatusServiceUnavailable, "lost on the way")
+		}
+		return json.Marshal(storeclient.Holding{Name: n.Name, Generation: "far"})
+	}), auth.Store, api.Role_ROLE_STORE)
+	g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
+	g.wipe(g.stores[0])
+	g.start(g.stores[0])
+	g.awaitSites(2, all)
+}
