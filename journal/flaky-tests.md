@@ -28,4 +28,23 @@ The race detector, over most of the servers' packages, found no race; under it `
 - Three causes are inferred from the code, since none of these failed twice: a survey's repairs pass the ration of a store's last room, a relief that begins early ends early, and a fork's `TMPDIR` changes if mounts appear under `/tmp`.
 
 `TestNoWayOfStreamingCommitsAShortAnswer` fails if its process stands still for half a second. That is the rule which it tests, so it stays.
-`TestAStartThatIsJustUnderAnIntervalIsTimedByARunOfWhichNothingIsKept` failed twice under such stops, and the cause was not sought.
+
+## The four that were left
+
+Each was run in several copies on one to four pinned cores, or with its servers paused at random for 0.1 to 15 s.
+
+| Test | How it came back | Cause | Afterwards |
+|---|---|---|---|
+| `TestLimitsHoldForAProgramThatStaysUp` | It took 48 s of its 60 with no fault. | [The test's program was slow](bugs/2664-slow-test-of-memory.md). | 0.4 s |
+| `TestWorkOnOutputsRunsInTheRegionThatStoresThem` | 12 of 204 runs on pinned cores. None of 122 with pauses. | [The product's](bugs/4201-new-cache-dropped.md): a new cache was dropped for 10 s. | None of 109 |
+| `TestOverlappingColumnsLeaveTheOriginOnce` | Always, with one cache of two paused through the election. | The test's measure. See below. | Its wrong count in none of 64, but bug 4200 in two |
+| `TestAStartThatIsJustUnderAnInterval...` | 3 of 38 runs on a pinned core. | The test's. See below. | Replaced |
+
+For the second, we first guessed busy slots, slow stores and the planner of idle links. Printing why the scheduler found the region unfit settled it in one run.
+
+**Columns.** A new leader passes by a cache that is over a second late, and orders its files from the neighbour. That fetches them through the owner, so the origin still sends each block once and no job starts early.
+But the owner counts the neighbour as a waiting reader, and the test took that counter for proof that jobs had waited. It now asks each job of all four tasks whether it missed, and reads the counter before the election.
+Waiting for the late cache was rejected: a dead one would then stop its files for two leases after every election.
+
+**The timed start.** The test needed each save of 2 s to stop its program for over 1 s. A pilot that has woken late asks for saves earlier, so the program rightly went on, and the script then slept until the test's end.
+The sequence of runs and the measured start are now tested in `pace`, with no clock and to the second. `TestNothingIsKeptOfARunThatTimesTheStart` keeps the real processes, and has no interval that can pass.
