@@ -113,19 +113,44 @@ func (w *taskSet) take() []uint64 {
 	return slices.Sorted(maps.Keys(w.tasks))
 }
 
-func (svc *Service) growTrees(ctx context.Context) {
+// serve calls work for each task that is added, one after another and never twice at once for one task, until ctx ends.
+// Work that outlasts patience is waiting for something that is away, and goes on aside, so that it holds up no other task's.
+func (w *taskSet) serve(ctx context.Context, patience time.Duration, work func(task uint64)) {
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	var busy sync.Map
 	for {
 		select {
-		case <-svc.trees.ready:
+		case <-w.ready:
 		case <-ctx.Done():
 			return
 		}
-		for _, task := range svc.trees.take() {
-			if err := svc.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
-				svc.front.Note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
+		for _, task := range w.take() {
+			if _, was := busy.Swap(task, true); was { // true is for one that has been added again
+				continue
+			}
+			done := make(chan struct{})
+			workers.Go(func() {
+				defer close(done)
+				for again := true; again; again = !busy.CompareAndDelete(task, false) {
+					busy.Store(task, false)
+					work(task)
+				}
+			})
+			select {
+			case <-done:
+			case <-time.After(patience):
 			}
 		}
 	}
+}
+
+func (svc *Service) growTrees(ctx context.Context) {
+	svc.trees.serve(ctx, 100*time.Millisecond, func(task uint64) {
+		if err := svc.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
+			svc.front.Note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
+		}
+	})
 }
 
 // A mergeNode is a blocked job whose parts have all ended.
