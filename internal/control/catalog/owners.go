@@ -14,9 +14,34 @@ import (
 // MostShares is how many groups a dataset may be shared with.
 const MostShares = 100
 
-// Owns reports whether the caller may add to, share or remove a dataset.
+// Owns reports whether the caller may add to, share or remove a dataset. A group's belongs to its present members, whoever added it.
 func (c *Caller) Owns(d *api.Dataset) bool {
-	return c.GetAdmin() || c.GetUser() == d.GetOwner() || d.GetGroup() != "" && slices.Contains(c.GetGroups(), d.GetGroup())
+	if d.GetGroup() != "" {
+		return c.GetAdmin() || slices.Contains(c.GetGroups(), d.GetGroup())
+	}
+	return c.GetAdmin() || c.GetUser() == d.GetOwner()
+}
+
+// CheckOwns is Owns as a refusal.
+func (c *Caller) CheckOwns(h *Header) error {
+	if c.Owns(h.GetDataset()) {
+		return nil
+	}
+	return record.Refuse(record.ErrDenied, "the dataset %s belongs to %s", h.Ref(), holder(h.GetDataset()))
+}
+
+// ownsOrAdded is the wider rule by which logged commands are applied, and which therefore cannot change. The leader checks Owns first.
+func (c *Caller) ownsOrAdded(d *api.Dataset) bool { return c.Owns(d) || c.GetUser() == d.GetOwner() }
+
+// Versions lists those of a name that remain, newest first.
+func Versions(r pebble.Reader, name string) (versions []*Header, err error) {
+	_, err = newest(r, name, func(h *Header) bool {
+		if remains(h) {
+			versions = append(versions, h)
+		}
+		return false
+	})
+	return versions, err
 }
 
 // Readers lists the groups that may read the dataset, if it is restricted.
@@ -37,8 +62,12 @@ func holder(d *api.Dataset) string {
 
 // Standing returns the newest version that remains of a name, or nil. The name belongs to those who own that version, and others are refused.
 func Standing(r pebble.Reader, name string, c *Caller) (*api.Dataset, error) {
+	return standing(r, name, c.Owns)
+}
+
+func standing(r pebble.Reader, name string, owns func(*api.Dataset) bool) (*api.Dataset, error) {
 	h, err := newest(r, name, remains)
-	if d := h.GetDataset(); h != nil && !c.Owns(d) {
+	if d := h.GetDataset(); h != nil && !owns(d) {
 		return nil, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s: choose another name", name, holder(d))
 	}
 	return h.GetDataset(), err
@@ -46,7 +75,8 @@ func Standing(r pebble.Reader, name string, c *Caller) (*api.Dataset, error) {
 
 // succeed makes d the next version of its name, with the group and the readers of the one before.
 func succeed(tx *record.Txn, d *api.Dataset, seal *Seal) error {
-	standing, err := Standing(tx.Batch, d.GetName(), &Caller{User: d.GetOwner(), Groups: seal.GetMemberOf(), Admin: seal.GetAdmin()})
+	caller := &Caller{User: d.GetOwner(), Groups: seal.GetMemberOf(), Admin: seal.GetAdmin()}
+	standing, err := standing(tx.Batch, d.GetName(), caller.ownsOrAdded)
 	if record.IsRefusal(err) {
 		return err
 	}
@@ -68,17 +98,14 @@ func share(tx *record.Txn, c *Share) (shared []*api.Dataset, _ error) {
 		return nil, err
 	}
 	tx.Check(err)
-	if !c.GetCaller().Owns(named.GetDataset()) {
-		return nil, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s", named.Ref(), holder(named.GetDataset()))
+	if !c.GetCaller().ownsOrAdded(named.GetDataset()) {
+		return nil, c.GetCaller().CheckOwns(named)
 	}
-	var versions []*Header
-	_, err = newest(tx.Batch, named.GetDataset().GetName(), func(h *Header) bool {
-		if remains(h) && c.GetCaller().Owns(h.GetDataset()) && (h.GetId() == named.GetId() || !strings.Contains(req.GetName(), "@")) {
-			versions = append(versions, h)
-		}
-		return false
-	})
+	versions, err := Versions(tx.Batch, named.GetDataset().GetName())
 	tx.Check(err)
+	versions = slices.DeleteFunc(versions, func(h *Header) bool {
+		return !c.GetCaller().ownsOrAdded(h.GetDataset()) || h.GetId() != named.GetId() && strings.Contains(req.GetName(), "@")
+	})
 	dropped := func(group string) bool { return slices.Contains(req.GetWithout(), group) }
 	for _, h := range versions {
 		d := h.GetDataset()

@@ -34,6 +34,7 @@ type Listing struct {
 	Names     []string    // these two are empty for files that go by their paths
 	Variants  []uint32
 	Seal      *catalog.Seal
+	Private   bool // a source is hidden from some groups, so no others than those of Seal may come to read it
 	untrusted bool
 	proven    bool // the files are in the archive, and have been through prove
 }
@@ -99,6 +100,11 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	}
 	if n := req.GetOffset() + uint64(len(l.Files)); !req.GetMore() && req.GetExpectFiles() > 0 && n != req.GetExpectFiles() {
 		return nil, invalid("the dataset would have %d files, and %d are expected: a disk or a data server may be away, or the paths may be wrong", n, req.GetExpectFiles())
+	}
+	svc.rights.RLock()
+	defer svc.rights.RUnlock()
+	if _, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*Listing, error) { return l, inheritReaders(r, callerOf(ctx), req, l) }); err != nil {
+		return nil, err
 	}
 	return svc.appendListing(ctx, req, l)
 }
@@ -225,21 +231,35 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 		return nil, invalid("the key is too long")
 	}
 	caller := callerOf(ctx)
+	svc.rights.RLock()
+	defer svc.rights.RUnlock()
 	h, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*catalog.Header, error) {
 		return catalog.FindToRemove(r, req.GetName(), req.GetKey())
 	})
-	if err != nil {
+	if err = cmp.Or(err, caller.CheckOwns(h)); err != nil {
 		return nil, err
 	}
 	// The queue knows nothing of groups, so a colleague has an admin's word for this one version.
 	result, err := svc.Front.Propose(ctx, &queue.Command{Kind: &queue.Command_RemoveDataset{RemoveDataset: &queue.RemoveDataset{
-		Name: h.Ref(), Key: req.GetKey(), User: caller.GetUser(), Admin: caller.Owns(h.GetDataset()),
+		Name: h.Ref(), Key: req.GetKey(), User: caller.GetUser(), Admin: true,
 	}}})
 	return result.Dataset, err
 }
 
+// MaySee reports whether the caller may read a dataset.
 func MaySee(ctx context.Context, h *catalog.Header) bool {
-	return !h.GetSeal().GetRestricted() || frontend.MayRead(auth.Caller(ctx), h.GetDataset().GetOwner(), h.Readers())
+	return !h.GetSeal().GetRestricted() || callerOf(ctx).Owns(h.GetDataset()) || isInAny(ctx, h.Readers())
+}
+
+// IsFamiliar reports whether a dataset is the caller's or a colleague's. Any stranger can share one with them, and an admin sees all.
+func IsFamiliar(ctx context.Context, h *catalog.Header) bool {
+	caller := callerOf(ctx)
+	caller.Admin = false
+	return caller.Owns(h.GetDataset()) || isInAny(ctx, h.GetSeal().GetGroups())
+}
+
+func isInAny(ctx context.Context, groups []string) bool {
+	return slices.ContainsFunc(auth.Caller(ctx).GetGroups(), func(group string) bool { return slices.Contains(groups, group) })
 }
 
 // Find reads a dataset that the caller may use.

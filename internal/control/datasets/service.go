@@ -5,6 +5,7 @@ package datasets
 import (
 	"context"
 	"net/http"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,6 +39,8 @@ type Live interface {
 type Service struct {
 	Config
 	origins *http.Client
+
+	rights sync.RWMutex // keeps a share from coming between a look at who owns or reads a name, and the command that rests on it
 }
 
 // New returns a service.

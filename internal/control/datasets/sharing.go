@@ -1,6 +1,7 @@
 package datasets
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -72,6 +73,43 @@ func (svc *Service) beginSeal(ctx context.Context, r pebble.Reader, req *api.Add
 	return seal, err
 }
 
+// inheritReaders gives a new version the groups that read the last restricted one, in place of those of whoever adds it.
+func inheritReaders(r pebble.Reader, caller *catalog.Caller, req *api.AddDatasetRequest, l *Listing) error {
+	if _, err := catalog.Standing(r, req.GetName(), caller); err != nil || !l.Seal.GetRestricted() || req.GetPrivate() {
+		return err
+	}
+	versions, err := catalog.Versions(r, req.GetName())
+	if i := slices.IndexFunc(versions, func(h *catalog.Header) bool { return h.GetSeal().GetRestricted() }); i >= 0 {
+		l.Seal.Groups = slices.DeleteFunc(versions[i].GetSeal().GetGroups(), func(group string) bool {
+			return l.Private && !slices.Contains(l.Seal.GetGroups(), group)
+		})
+	}
+	return err
+}
+
+// sharedRefs says what a request to share NAME or NAME@VERSION is logged as. The log takes a bare name for every version that
+// the caller has added, so if one of those is no longer theirs, the others are named one by one.
+func sharedRefs(r pebble.Reader, caller *catalog.Caller, ref string) ([]string, error) {
+	named, err := catalog.Find(r, ref)
+	if err = cmp.Or(err, caller.CheckOwns(named)); err != nil || strings.Contains(ref, "@") {
+		return []string{ref}, err
+	}
+	versions, err := catalog.Versions(r, ref)
+	var owned []string
+	lost := false
+	for _, h := range versions {
+		if caller.Owns(h.GetDataset()) {
+			owned = append(owned, h.Ref())
+		} else if h.GetDataset().GetOwner() == caller.GetUser() {
+			lost = true
+		}
+	}
+	if lost {
+		return owned, err
+	}
+	return []string{ref}, err
+}
+
 // ShareDataset implements api.DatasetsHandler.
 func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetRequest) (*api.ListDatasetsResponse, error) {
 	caller := callerOf(ctx)
@@ -84,7 +122,15 @@ func (svc *Service) ShareDataset(ctx context.Context, req *api.ShareDatasetReque
 	} else if !svc.Front.Known(queue.Nights) {
 		return nil, frontend.ErrUpgrading
 	}
-	known := &api.ShareDatasetRequest{Name: req.GetName(), With: req.GetWith(), Without: req.GetWithout(), Group: req.GetGroup()}
-	result, err := svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Share{Share: &catalog.Share{Caller: caller, Request: known}}})
-	return &api.ListDatasetsResponse{Datasets: result.Shared}, err
+	svc.rights.Lock()
+	defer svc.rights.Unlock()
+	refs, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) ([]string, error) { return sharedRefs(r, caller, req.GetName()) })
+	resp := &api.ListDatasetsResponse{}
+	for i := 0; i < len(refs) && err == nil; i++ {
+		known := &api.ShareDatasetRequest{Name: refs[i], With: req.GetWith(), Without: req.GetWithout(), Group: req.GetGroup()}
+		var result catalog.Result
+		result, err = svc.Front.ProposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Share{Share: &catalog.Share{Caller: caller, Request: known}}})
+		resp.Datasets = append(resp.Datasets, result.Shared...)
+	}
+	return resp, err
 }

@@ -139,6 +139,17 @@ func (svc *Service) Arrange(ctx context.Context, r pebble.Reader, info *queue.In
 	return nil
 }
 
+// CheckRetry refuses a caller who may not now write to every folder that a task is delivered to, since a retry opens them all again.
+func (svc *Service) CheckRetry(ctx context.Context, r pebble.Reader, task uint64) error {
+	all, err := queue.Deliveries(r, task)
+	for _, d := range all {
+		if err := checkWriter(svc.Front.Directory(), auth.Caller(ctx), d); err != nil {
+			return record.Refuse(record.ErrDenied, "%v: to retry task %d, first give up that delivery with `tess export --cancel`", err, task)
+		}
+	}
+	return err
+}
+
 // mayDrop reports whether a destination can have the only copy now. A store of release 0.6 would tell readers that the output is gone.
 func (svc *Service) mayDrop(to *api.Destination) bool {
 	return to.GetDurable() && !slices.ContainsFunc(svc.Front.Receipts.Nodes(), func(n *api.NodeState) bool {

@@ -95,14 +95,18 @@ func resolve(d *api.Directory, caller *api.Claims, text string) (*queue.Delivery
 	if err != nil {
 		return nil, err
 	}
-	full, allowed := "/"+delivery.GetFolder(), homes(d.Destination(delivery.GetDestination()), caller)
-	if slices.Contains(allowed, full) {
+	if slices.Contains(homes(d.Destination(delivery.GetDestination()), caller), "/"+delivery.GetFolder()) {
 		return nil, invalid("a folder holds one task: name one within %s, as in %s", delivery.To(), path.Join(delivery.To(), "skim"))
 	}
-	if !slices.ContainsFunc(allowed, func(home string) bool { return within(full, home) }) {
-		return nil, record.Refuse(record.ErrDenied, "you may not write to %s, but only under %s", delivery.To(), strings.Join(allowed, " and "))
+	return delivery, checkWriter(d, caller, delivery)
+}
+
+func checkWriter(d *api.Directory, caller *api.Claims, delivery *queue.Delivery) error {
+	allowed := homes(d.Destination(delivery.GetDestination()), caller)
+	if !slices.ContainsFunc(allowed, func(home string) bool { return within("/"+delivery.GetFolder(), home) }) {
+		return record.Refuse(record.ErrDenied, "you may not write to %s, but only under %s", delivery.To(), strings.Join(allowed, " and "))
 	}
-	return delivery, nil
+	return nil
 }
 
 // byURL goes by host and path alone, since one server is reached as root://, davs:// and https://, on several ports.

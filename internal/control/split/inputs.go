@@ -1,8 +1,9 @@
 package split
 
 import (
-	"cmp"
+	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -64,14 +65,15 @@ func Datasets(r pebble.Reader, datasets []*catalog.Header) (in Inputs, _ error) 
 	return in, nil
 }
 
-// A Finder finds the files that listed jobs name. A name is looked for in the datasets that the task names, then in
-// the archive, and then among the uploads and outputs that the user may see. NAME@VERSION:PATH leaves no doubt.
+// A Finder finds the files that listed jobs name. NAME@VERSION:PATH leaves no doubt. Any other name is looked for in the datasets
+// that the task names, and failing that must mean one file among the archive and the uploads and outputs of the user and their colleagues.
 type Finder struct {
-	Reader  pebble.Reader
-	User    string
-	Named   []*catalog.Header
-	MaySee  func(*catalog.Header) bool
-	Sources []*catalog.Header // those that Find has taken files from
+	Reader     pebble.Reader
+	User       string
+	Named      []*catalog.Header
+	MaySee     func(*catalog.Header) bool
+	IsFamiliar func(*catalog.Header) bool // it is no stranger's
+	Sources    []*catalog.Header          // those that Find has taken files from
 
 	found   map[string]catalog.Member
 	missing map[string][]string        // by clean path: how the jobs spell it
@@ -88,7 +90,7 @@ func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
 			}
 		}
 	}
-	for _, look := range []func() error{func() error { return f.search(f.Named, false) }, f.searchArchive, f.searchQualified, f.searchStored} {
+	for _, look := range []func() error{f.searchQualified, f.searchNamed, f.searchUnnamed, f.refuseStrangers} {
 		if len(f.missing) == 0 {
 			break
 		}
@@ -133,15 +135,43 @@ func (f *Finder) noteHeld(h *catalog.Header, file *api.File) {
 	f.held[h.GetId()][file.GetId()] = true
 }
 
-func (f *Finder) searchArchive() error {
-	for path := range f.missing {
-		if file, err := catalog.Lookup(f.Reader, path, f.User); err != nil {
+func (f *Finder) searchNamed() error {
+	hits, err := f.search(f.Named, false)
+	for path, hit := range hits {
+		f.take(path, hit.file, hit.in)
+	}
+	return err
+}
+
+func (f *Finder) searchUnnamed() error {
+	hits, err := f.searchStored(f.IsFamiliar)
+	if err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(f.missing)) {
+		archived, err := catalog.Lookup(f.Reader, path, f.User)
+		switch hit, stored := hits[path]; {
+		case err != nil:
 			return err
-		} else if file != nil {
-			f.take(path, file, nil)
+		case stored && archived != nil && !bytes.Equal(archived.GetHash(), hit.file.GetHash()):
+			return invalid("the input %q is in both the archive and %s: write it as %[2]s:%[1]s, or name its dataset with --dataset", path, hit.in.Ref())
+		case archived != nil:
+			f.take(path, archived, nil)
+		case stored:
+			f.take(path, hit.file, hit.in)
 		}
 	}
 	return nil
+}
+
+// refuseStrangers says how to name an input that only a stranger's dataset has.
+func (f *Finder) refuseStrangers() error {
+	hits, err := f.searchStored(f.MaySee)
+	if len(hits) == 0 {
+		return err
+	}
+	path := slices.Min(slices.Collect(maps.Keys(hits)))
+	return invalid("the input %q is only in %s, which is not yours or a colleague's: write it as %[2]s:%[1]s, or add the archive's file with `tess dataset add`", path, hits[path].in.Ref())
 }
 
 func (f *Finder) searchQualified() error {
@@ -165,22 +195,26 @@ func (f *Finder) searchQualified() error {
 	return nil
 }
 
-func (f *Finder) searchStored() error {
+func (f *Finder) searchStored(among func(*catalog.Header) bool) (map[string]hit, error) {
 	var stored []*catalog.Header
 	err := catalog.List(f.Reader, func(h *catalog.Header) {
-		if (h.GetSeal().GetSourceTask() != 0 || h.GetSeal().GetUpload() != "") && f.MaySee(h) {
+		if (h.GetSeal().GetSourceTask() != 0 || h.GetSeal().GetUpload() != "") && among(h) {
 			stored = append(stored, h)
 		}
 	})
-	return cmp.Or(err, f.search(stored, true))
+	if err != nil {
+		return nil, err
+	}
+	return f.search(stored, true)
+}
+
+type hit struct {
+	file *api.File
+	in   *catalog.Header
 }
 
 // search refuses a file that two of the datasets differ on. With anyVersion, the first version of a name speaks for the rest.
-func (f *Finder) search(datasets []*catalog.Header, anyVersion bool) error {
-	type hit struct {
-		file *api.File
-		in   *catalog.Header
-	}
+func (f *Finder) search(datasets []*catalog.Header, anyVersion bool) (map[string]hit, error) {
 	hits, names := map[string]hit{}, map[string]bool{}
 	for path := range f.missing {
 		names[path] = true
@@ -197,11 +231,8 @@ func (f *Finder) search(datasets []*catalog.Header, anyVersion bool) error {
 			return nil
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	for path, hit := range hits {
-		f.take(path, hit.file, hit.in)
-	}
-	return nil
+	return hits, nil
 }

@@ -3,7 +3,6 @@ package userapi
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -28,6 +27,7 @@ type production struct {
 	base     *catalog.Header // the version that it extends, or nil
 	sources  []*catalog.Source
 	readers  []string // the groups that may see every source
+	private  bool     // a new source is hidden from groups of its owner's
 	variants split.Variants
 	files    []product
 }
@@ -142,6 +142,7 @@ func (p *production) read(ctx context.Context, r pebble.Reader) (added []*result
 		p.readers = slices.DeleteFunc(slices.Clone(chain[0].Progress.GetReaders()), func(group string) bool {
 			return len(p.sources) > 0 && !slices.Contains(p.readers, group)
 		})
+		p.private = p.private || chain[0].Info.GetSpec().GetPrivate() || len(chain[0].Info.GetHiddenFrom()) > 0
 		added, p.sources = append(added, all), append(p.sources, &catalog.Source{Task: task, FailedJobs: all.failed})
 	}
 	if len(p.sources) > 1 && !p.req.GetAllowOverlap() {
@@ -172,46 +173,6 @@ func (p *production) variant(v *catalog.Variant) uint32 {
 	return uint32(p.variants.Of(&queue.Plan{Dataset: v.GetDataset(), Labels: v.GetLabels(), Meta: v.GetMeta()}))
 }
 
-// checkOverlap refuses a new task that has read a file which another source has read with the same labels: its events would count twice.
-// Files go by path, since one that is added again may get another entry.
-func (p *production) checkOverlap(r pebble.Reader) error {
-	type reading struct{ labels, object, path string }
-	readBy := map[reading]uint64{}
-	for _, source := range p.sources {
-		task := source.GetTask()
-		chain, err := queue.ReadChain(r, task)
-		if errors.Is(err, record.ErrNotFound) {
-			return record.Refuse(record.ErrTooEarly, "%s has outputs of task %d, which has been removed", p.base.Ref(), task)
-		} else if err != nil {
-			return err
-		}
-		isNew := slices.Contains(p.req.GetFromTasks(), task)
-		err = chain.Each(0, queue.Committed, func(v *queue.View, job uint32) (bool, error) {
-			plan, err := v.Plan(job)
-			if _, leftOut := slices.BinarySearch(source.GetFailedJobs(), job); leftOut || err != nil {
-				return true, err
-			}
-			labels := fmt.Sprintf("%q", plan.GetLabels())
-			for _, id := range plan.GetFiles() {
-				f, err := catalog.File(r, id)
-				if err != nil {
-					return false, err
-				}
-				read := reading{labels, f.GetObject(), f.GetPath()}
-				if other, found := readBy[read]; found && other != task && isNew {
-					return false, invalid("tasks %d and %d have both read %q, so the dataset would count it twice: leave one of them out, or add --allow-overlap", other, task, f.GetPath())
-				}
-				readBy[read] = task
-			}
-			return true, nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (p *production) fill(l *datasets.Listing) error {
 	if len(p.variants.List) > maxVariants {
 		return invalid("a dataset may have at most %d combinations of dataset and labels", maxVariants)
@@ -222,7 +183,7 @@ func (p *production) fill(l *datasets.Listing) error {
 	seal.Restricted, seal.Variants, seal.Glob = true, p.variants.List, cmp.Or(seal.GetGlob(), p.base.GetSeal().GetGlob())
 	seal.SourceTask, seal.FailedJobs, seal.LaterSources = p.sources[0].GetTask(), p.sources[0].GetFailedJobs(), p.sources[1:]
 	if !p.req.GetPrivate() {
-		seal.Groups = p.readers
+		seal.Groups, l.Private = p.readers, p.private
 	}
 	for _, f := range p.files {
 		l.Files, l.Names, l.Variants = append(l.Files, f.file), append(l.Names, seal.NameOf(f.task, f.job, f.file.GetPath())), append(l.Variants, f.variant)

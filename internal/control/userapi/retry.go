@@ -46,7 +46,7 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 			return err
 		}
 		p := &retryPlan{draft: t, req: req, named: named, asked: slices.Sorted(slices.Values(req.GetJobs()))}
-		err = cmp.Or(svc.noteIntent(t, intent), p.plan(chain))
+		err = cmp.Or(svc.noteIntent(t, intent), p.plan(chain), svc.checkRetrier(ctx, r, chain[0]))
 		t.seal.KeepsJobHolds = p.stayHeld > 0
 		if p.stayHeld > 0 {
 			warnings = []string{fmt.Sprintf("%s still held, until `tess release %d`", jobsAre(p.stayHeld), chain[0].ID)}

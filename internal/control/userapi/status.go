@@ -292,18 +292,7 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 			return nil, record.Refuse(record.ErrTooEarly, "job %d.%d has no inputs yet: they are the outputs of other jobs", req.GetTask(), req.GetJob())
 		}
 		// A group that may see the task need not be one that may read the dataset.
-		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
-			h, err := catalog.Recall(r, ref)
-			if err = cmp.Or(err, datasets.CheckSeer(ctx, h)); err != nil {
-				return nil, err
-			}
-		}
-		for _, source := range job.Task.Info.GetSpec().GetInputTasks() {
-			if _, err := readChain(ctx, r, source); err != nil {
-				return nil, err
-			}
-		}
-		if err := checkSecondsReader(ctx, r, job.Task.Info.GetSpec()); err != nil {
+		if err := checkInputsReader(ctx, r, job.Task.Info.GetSpec()); err != nil {
 			return nil, err
 		}
 		if ref := job.Task.Info.GetSpec().GetSoftware(); ref != "" {

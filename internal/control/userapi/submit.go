@@ -341,7 +341,11 @@ func findInputs(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) (in sp
 		in, err = split.Datasets(r, sets)
 		return in, sets, err
 	}
-	finder := &split.Finder{Reader: r, User: auth.Caller(ctx).GetName(), Named: sets, MaySee: func(h *catalog.Header) bool { return datasets.MaySee(ctx, h) }}
+	finder := &split.Finder{
+		Reader: r, User: auth.Caller(ctx).GetName(), Named: sets,
+		MaySee:     func(h *catalog.Header) bool { return datasets.MaySee(ctx, h) },
+		IsFamiliar: func(h *catalog.Header) bool { return datasets.IsFamiliar(ctx, h) },
+	}
 	in, err = finder.Find(spec.GetJobs())
 	if len(sets) > 0 && len(finder.Sources) == 0 && err == nil {
 		err = invalid("the jobs are listed, so --dataset only says where their inputs are, and none is there")

@@ -1,6 +1,7 @@
 package userapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -8,6 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
@@ -66,6 +69,32 @@ func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
 	}
 	info.HideLike(p)
 	return nil
+}
+
+// checkInputsReader refuses a caller who may not now read all that a task runs over.
+func checkInputsReader(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) error {
+	for _, ref := range spec.GetDatasets() {
+		h, err := catalog.Recall(r, ref)
+		if err = cmp.Or(err, datasets.CheckSeer(ctx, h)); err != nil {
+			return err
+		}
+	}
+	for _, source := range spec.GetInputTasks() {
+		if _, err := readChain(ctx, r, source); err != nil {
+			return err
+		}
+	}
+	return checkSecondsReader(ctx, r, spec)
+}
+
+// checkRetrier asks of a retry, which may bring any program, the rights that a new task would need.
+func (svc *Service) checkRetrier(ctx context.Context, r pebble.Reader, original *queue.View) error {
+	if original.Info.GetMerges() != "" {
+		if _, err := readChain(ctx, r, original.Info.GetSources()[0]); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(checkInputsReader(ctx, r, original.Info.GetSpec()), svc.delivery.CheckRetry(ctx, r, original.ID))
 }
 
 // checkMergeReader keeps what a merge has of its source from those who may not see that. A merge that was
