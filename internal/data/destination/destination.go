@@ -38,6 +38,8 @@ const partsFolder = ".tess-parts"
 
 // A backend is one kind of storage. Its paths are clean, and relative to the destination's top.
 type backend interface {
+	// checkName refuses, with ErrName, what only this kind of storage would misread.
+	checkName(name string) error
 	// read returns a file's bytes from an offset on, and how many those are. With fresh, it passes over this machine's caches.
 	read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error)
 	// write fails with fs.ErrExist if the name is taken.
@@ -102,14 +104,6 @@ func Small(name string, content []byte) File {
 		parcel.File{Name: name, Size: int64(len(content)), Hash: blake3.Sum256(content)},
 		func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(content)), nil },
 	}
-}
-
-func (f *Folder) locate(name string) (string, error) {
-	name = f.path + "/" + name
-	if !fs.ValidPath(name) {
-		return "", fmt.Errorf("%q: %w", name, ErrName)
-	}
-	return name, nil
 }
 
 // Read returns a file's bytes from an offset on, unverified, and how many those are. One that is not there is fs.ErrNotExist.
@@ -195,7 +189,12 @@ func (f *Folder) Flush(names ...string) error {
 }
 
 // Tidy removes what killed writes have left.
-func (f *Folder) Tidy(ctx context.Context) error { return f.backend.tidy(ctx, f.path) }
+func (f *Folder) Tidy(ctx context.Context) error {
+	if err := f.checkPath(f.path + "/" + partsFolder); err != nil {
+		return err
+	}
+	return f.backend.tidy(ctx, f.path)
+}
 
 // source gives the bytes to write. It fails before the last if any was wrong.
 func (w write) source(ctx context.Context) (io.ReadCloser, error) {

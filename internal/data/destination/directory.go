@@ -47,6 +47,8 @@ func (d directory) open(folder string, create bool) (*os.File, error) {
 	return dir, nil
 }
 
+func (directory) checkName(string) error { return nil }
+
 func fd(f *os.File) int { return int(f.Fd()) }
 
 // openIn opens the last element of name.

@@ -23,6 +23,7 @@ const (
 	partSize    = 8 << 20 // S3 wants at least 5 MiB in all parts but the last
 	mostParts   = 10_000
 	partsAtOnce = 4
+	longestKey  = 1024 // in bytes
 )
 
 // s3 needs no rename, since an object appears only when it is whole. The server checks each request's body against its MD5.
@@ -45,7 +46,17 @@ func (s s3) request(method, name string, query url.Values, content []byte) reque
 	return r
 }
 
+func (s s3) checkName(name string) error {
+	if len(s.bucket.Prefix+name) > longestKey {
+		return fmt.Errorf("%q: %w, which is too long", name, ErrName)
+	}
+	return nil
+}
+
 func (s s3) write(ctx context.Context, w write) error {
+	if strings.Contains(w.name, `\`) { // such a name can still be read, since it may be that of an only copy
+		return fmt.Errorf("%q: %w, since some servers take a backslash for a slash", w.name, ErrName)
+	}
 	condition, value := "If-None-Match", "*"
 	if w.mayReplace != nil {
 		found, err := s.call(ctx, request{method: http.MethodHead, url: s.url(w.name)})

@@ -51,7 +51,6 @@ func newWebDAV(access *remote.Client, base url.URL) *webDAV {
 	return d
 }
 
-// checkName refuses what a server might take for another name, even one in another's folder.
 func (d *webDAV) checkName(name string) error {
 	if strings.Contains(name, `\`) || strings.ContainsFunc(name, unicode.IsControl) {
 		return fmt.Errorf("%q: %w, which has a backslash or a control character", name, ErrName)
@@ -65,17 +64,7 @@ func (d *webDAV) checkName(name string) error {
 	return nil
 }
 
-func (d *webDAV) read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error) {
-	if err := d.checkName(name); err != nil {
-		return nil, 0, err
-	}
-	return d.server.read(ctx, name, offset, fresh)
-}
-
 func (d *webDAV) write(ctx context.Context, w write) (err error) {
-	if err := d.checkName(w.name); err != nil {
-		return err
-	}
 	if err = d.stage(ctx, w); err == nil {
 		err = d.move(ctx, w)
 	}
