@@ -50,3 +50,29 @@ func TestShortStepsOfAProgramThatStaysUpAreHeldToItsDisk(t *testing.T) {
 	b.Needs.Resources.DiskBytes /= 2
 	m.run(b).ends(api.Outcome_OUTCOME_OUT_OF_DISK, "--disk")
 }
+
+func TestWhatAWrapperDoesAfterAProgramThatStaysUpIsDoneForEachStep(t *testing.T) {
+	m := newMachine(t)
+	const each, once = "1\npost\n1\npost\n", "1\n2\n"
+	for wrapper, want := range map[string]string{
+		`sh loop "$1" >log; echo post >>out`:                                                each,
+		`trap 'echo post >>out' EXIT; sh loop`:                                              each,
+		`f() { sh loop; echo post >>out; }; f`:                                              each,
+		`eval 'sh loop; echo post >>out'`:                                                   each,
+		`sh -c 'sh loop; echo post >>out'`:                                                  each,
+		`(. ./loop); echo post >>out`:                                                       each,
+		`sh loop & wait; echo post >>out`:                                                   each,
+		`mkfifo p; sed s/started/post/ p | sort -o last & sh loop >p; wait; cat last >>out`: each,
+		"set -e; . /dev/null\nsh loop \"$1\" 2>&1\n":                                        once,
+		`sh loop || exit 3`:                                                                 once,
+		`exec sh loop; echo post >>out`:                                                     once,
+	} {
+		for _, command := range [][]string{{"sh", "wrapper", "{input}"}, {"sh", "-c", wrapper, "sh", "{input}"}} {
+			b := staying(m, "echo $n >out")
+			b.Bundle, b.Program.Command = m.bundle(map[string]string{"loop": b.Program.Command[2], "wrapper": wrapper}), command
+			if o := m.run(b); o.files["out"] != want {
+				t.Errorf("%q as %q made %q: %s", wrapper, command[1], o.files["out"], o.GetReason())
+			}
+		}
+	}
+}

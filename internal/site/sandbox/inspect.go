@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -35,18 +34,6 @@ func (c *Sandbox) Writing() []fs.FileInfo {
 		info, err := os.Lstat(link) // its own mode says how the file was opened
 		return err == nil && info.Mode()&0o200 != 0
 	})
-}
-
-// Descriptors says for each of the running program's processes what it has open, by number. It may be called during Run.
-func (c *Sandbox) Descriptors() (processes []map[int]string) {
-	for _, pid := range below(c.supervisor.Pid) {
-		dir, open := fmt.Sprintf("/proc/%d/fd/", pid), map[int]string{}
-		for _, fd := range slices.Backward(slices.Sorted(slices.Values(numbered(dir)))) { // so none is missed that a shell is putting back
-			open[fd], _ = os.Readlink(dir + strconv.Itoa(fd)) // it may have been closed
-		}
-		processes = append(processes, open)
-	}
-	return processes
 }
 
 // statFields returns what follows the name in a process's stat, or nothing if it has gone.

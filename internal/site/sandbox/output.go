@@ -1,13 +1,10 @@
 package sandbox
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"sync"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -71,14 +68,4 @@ func (c *Sandbox) Flush() {
 			}
 		})
 	}
-}
-
-// Outlets names the pipes that lead to the running program's Stdout and Stderr, as Descriptors does.
-func (c *Sandbox) Outlets() (names []string) {
-	for _, o := range *cmp.Or(c.outlets.Load(), new([]*outputCopier)) {
-		if info, err := o.pipe.Stat(); err == nil {
-			names = append(names, fmt.Sprintf("pipe:[%d]", info.Sys().(*syscall.Stat_t).Ino))
-		}
-	}
-	return names
 }

@@ -166,7 +166,7 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		return result, fault.Blame("the program does not ask for each step's %s (--stay-up): use this release's tess.steps() or tess_steps.h, or write $TESS_VALUES to $TESS_ASK", r.values)
 	}
 	if given {
-		pipes := r.firstPipes()
+		before := r.firstProcesses()
 		stop := context.AfterFunc(ctx, r.kill)
 		_, err := r.steps.WriteString(step + "\n")
 		if stop(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -174,7 +174,7 @@ func (r *Resident) Serve(ctx context.Context, step string, cmd sandbox.Command, 
 		}
 		given = err == nil
 		r.waiting = r.await(ctx, cmd.Steering)
-		if given = given && r.taken(); given && r.waiting && r.printsTo(ctx, pipes) {
+		if given = given && r.taken(); given && r.waiting && r.mustEnd(ctx, before) {
 			if err := r.dismiss(ctx, cmd.Steering); err != nil {
 				return result, err
 			}
