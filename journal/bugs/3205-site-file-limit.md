@@ -8,7 +8,7 @@
 
 **Fix.** The tracer knows the limits that a program starts with. If a write meets the site's limit, by a signal, an error or a short count, the run is discarded. A lower limit that the program has set is its own. Where there is such a limit, the pilot also looks for a file that has reached it, which covers untraced runs.
 
-The limits on address space, data and open files could hide a failure in the same way. Programs probe those and make do with less, so they spoil a run only if the process that met one fails and the script succeeds. A refused `fork` is still not seen.
+The limits on address space, data and open files could hide a failure in the same way. Programs probe those and make do with less, so they spoil a run only if the process that met one fails and the script succeeds.
 
 **Test.** `TestASitesLimitOnFilesSpoilsARun` and the three tests beside it.
 

@@ -61,6 +61,7 @@ func TestASitesLimitOnOpenFilesSpoilsARunThatHidesAFailure(t *testing.T) {
 	m := newTracingMachine(t)
 	const greedy = "paste $(yes /dev/null | head -300) | wc"
 	m.run(shell(greedy)).ends(machineAtFault, "200 open files")
+	m.run(shell(`python3 -c "import os; [os.pipe() for _ in range(200)]" 2>&-; true`)).ends(machineAtFault, "200 open files")
 	m.run(shell("ulimit -n 100; " + greedy)).gives(map[string]string{})
 }
 
@@ -78,4 +79,20 @@ threading.Thread(target=grow).start()
 ctypes.CDLL(None).pthread_exit(0)'`)
 	b.Needs.Resources.MemoryBytes = 50 << 20
 	newMachine(t).run(b).ends(api.Outcome_OUTCOME_OUT_OF_MEMORY, "--memory")
+}
+
+func TestAProgramMayLiftASitesSoftLimitOnFiles(t *testing.T) {
+	if underLimit(t, "-S -f 2048") {
+		b := shell("set -e; ulimit -f unlimited; head -c 3000000 /dev/zero >big")
+		b.Program.DiscardFiles = true
+		newMachine(t).run(b).gives(nil)
+	}
+}
+
+func TestASitesLimitOnTheStackSpoilsARunThatHidesAFailure(t *testing.T) {
+	if underLimit(t, "-s 500") {
+		m := newTracingMachine(t)
+		m.run(shell("ulimit -c 0; bash -c 'f() { f; }; f'; true")).ends(machineAtFault, "(ulimit -s)")
+		m.run(shell("ulimit -c 0; sh -c 'kill -SEGV $$'; true")).gives(nil)
+	}
 }

@@ -65,9 +65,9 @@ var ErrTooDeep = fmt.Errorf("folders are nested more than %d deep", MaxDepth)
 
 // diskCount adds up the bytes that files take.
 type diskCount struct {
-	total   int64
-	linked  map[uint64]bool
-	largest int64 // the size of one file
+	total  int64
+	linked map[uint64]bool
+	sizes  map[int64]bool // of the files, if that is wanted
 }
 
 // add counts what is below the folder that open gives, as far as it can be read: files come and go while a program runs.
@@ -94,7 +94,9 @@ func (d *diskCount) add(open func(string) (*os.Root, error), name string, depth 
 				return err
 			}
 		case !d.linked[stat.Ino]:
-			d.total, d.largest = d.total+stat.Blocks*512, max(d.largest, stat.Size)
+			if d.total += stat.Blocks * 512; d.sizes != nil {
+				d.sizes[stat.Size] = true
+			}
 			if stat.Nlink > 1 {
 				d.linked[stat.Ino] = true
 			}

@@ -26,3 +26,24 @@ func TestOnlyAKillThatIsShownToBeTheProgramsOwnIsExcused(t *testing.T) {
 		}
 	})
 }
+
+func TestAHelperMayDieWithAThreadThatAnExecEnds(t *testing.T) {
+	traced(t, func(t *testing.T, c *Sandbox) {
+		seen := c.Watch()
+		out := saidByPython(t, c, `
+import os, subprocess, threading, time
+helper = subprocess.Popen(["setpriv", "--pdeathsig", "KILL", "sh", "-c", "echo; exec sleep 600"], stdout=-1); helper.stdout.readline()
+threading.Thread(target=lambda: os.execvp("python3", ["python3", "-c", "import os; print(os.wait()[1])"])).start(); time.sleep(600)`)
+		if out != "9" || len(seen()) > 0 {
+			t.Errorf("it printed %q, and the sandbox saw %v", out, seen())
+		}
+	})
+}
+
+func TestAProcessThatFailsForWantOfProcessesIsSeen(t *testing.T) {
+	c := acquire(t, newHost(t, Config{}), "ada")
+	needTracing(t, c)
+	if _, seen := watched(t, c, `prlimit --nproc=1 sh -c 'true | true'; true`); !seen.isJust(trace.Cramped) {
+		t.Errorf("the sandbox saw %v", seen)
+	}
+}

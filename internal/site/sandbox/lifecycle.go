@@ -110,7 +110,7 @@ func (c *Sandbox) Clear() error {
 // DiskUsed returns the bytes held in the directories that programs can write to, and in files there
 // that are being written and have no name. Its one error is ErrTooDeep. It may be called during Run.
 func (c *Sandbox) DiskUsed() (int64, error) {
-	count, err := c.countDisk()
+	count, err := c.countDisk(nil)
 	return count.total, err
 }
 
@@ -120,12 +120,15 @@ func (c *Sandbox) AtFileLimit() (limit uint64, reached bool) {
 	if _ = unix.Getrlimit(unix.RLIMIT_FSIZE, &size); size.Cur == unix.RLIM_INFINITY { // that cannot fail
 		return 0, false
 	}
-	count, _ := c.countDisk() // DiskUsed tells of that error
-	return size.Cur, count.largest >= int64(size.Cur)
+	count, _ := c.countDisk(map[int64]bool{}) // DiskUsed tells of that error
+	if count.sizes[int64(size.Max)] {         // a program may lift the soft limit
+		return size.Max, true
+	}
+	return size.Cur, count.sizes[int64(size.Cur)]
 }
 
-func (c *Sandbox) countDisk() (diskCount, error) {
-	count := diskCount{linked: map[uint64]bool{}}
+func (c *Sandbox) countDisk(sizes map[int64]bool) (diskCount, error) {
+	count := diskCount{sizes: sizes, linked: map[uint64]bool{}}
 	var own unix.Stat_t
 	_ = unix.Stat(c.dir, &own) // no file is on device 0
 	// These come first, so that a file which loses its name meanwhile is not counted twice.

@@ -179,7 +179,7 @@ func opens(p place, flags func(*thread) int) func(*tracer, *thread, int64) {
 // executes notes the name while the memory that holds it is still there.
 func executes(p place) func(*tracer, *thread) bool {
 	return func(t *tracer, th *thread) bool {
-		if t.ledger != nil {
+		if t.endsOtherThreads(th); t.ledger != nil {
 			th.name, _ = th.path(p)
 		}
 		return true
@@ -202,7 +202,7 @@ func moves(from, to place) func(*tracer, *thread, int64) {
 // named follows a call that was given a name. kind is its record if it has succeeded.
 func (t *tracer) named(th *thread, kind kind, p place, result int64) {
 	if result == -int64(unix.EMFILE) {
-		t.refused(th, unix.RLIMIT_NOFILE, "open files (ulimit -n)")
+		t.noFile(th)
 	}
 	if t.ledger == nil && !mayBeFault(result) {
 		return

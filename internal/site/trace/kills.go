@@ -31,6 +31,19 @@ func (t *tracer) diesWithParent(th *thread) bool {
 	return false
 }
 
+// endsOtherThreads comes before an exec. A thread that is not the first ends that one and takes its id, so its end would not be seen.
+func (t *tracer) endsOtherThreads(th *thread) {
+	if th.process != nil {
+		return
+	}
+	first := t.processOf(th.id).id
+	for _, other := range t.threads {
+		if p := other.process; p != nil && slices.Contains(p.diesWith, first) {
+			p.expected |= bit(unix.SIGKILL)
+		}
+	}
+}
+
 // namespaceEnds reports whether the first process of p's namespace is ending, or that of one further out.
 func (t *tracer) namespaceEnds(p *process) bool {
 	for _, th := range t.threads {

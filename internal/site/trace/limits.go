@@ -7,8 +7,11 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/seccomp"
 )
 
 // A program inherits limits from its site. To meet one of those is the machine's doing, and to meet a lower one that it has set is its own.
@@ -16,7 +19,7 @@ import (
 // inheritedLimits returns those that p starts with.
 func inheritedLimits(p Program) map[int]unix.Rlimit {
 	limits := map[int]unix.Rlimit{}
-	for _, resource := range []int{unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_NOFILE, unix.RLIMIT_AS, unix.RLIMIT_DATA} {
+	for _, resource := range []int{unix.RLIMIT_CPU, unix.RLIMIT_FSIZE, unix.RLIMIT_NOFILE, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_STACK} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // cannot fail
 		limits[resource] = cmp.Or(p.Limits[resource], limit)
@@ -43,9 +46,10 @@ func (t *tracer) siteLimits(resource int) bool {
 	return t.inherited[resource].Cur != unix.RLIM_INFINITY
 }
 
-// isSites reports whether the limit that a thread has met is the site's.
-func (t *tracer) isSites(th *thread, resource int) bool {
-	return t.siteLimits(resource) && limitOf(th.id, resource).Cur >= t.inherited[resource].Cur
+// sitesLimit returns the limit that a thread has, and whether that is the site's soft or hard one. Go's programs stay one below the latter.
+func (t *tracer) sitesLimit(th *thread, resource int) (limit uint64, sites bool) {
+	limit, inherited := limitOf(th.id, resource).Cur, t.inherited[resource]
+	return limit, limit != unix.RLIM_INFINITY && (limit == inherited.Cur || limit+1 >= inherited.Max)
 }
 
 // hasUsedOwnCPU reports whether a process has reached a hard limit that the program has set.
@@ -62,8 +66,8 @@ func (t *tracer) hasOwnSoftCPU(p *process) bool {
 
 // tooLarge follows a write that was refused, or cut short, for the size of its file.
 func (t *tracer) tooLarge(th *thread) {
-	if t.isSites(th, unix.RLIMIT_FSIZE) {
-		t.tell(FileFailed, "%s", FileLimit(t.inherited[unix.RLIMIT_FSIZE].Cur))
+	if limit, sites := t.sitesLimit(th, unix.RLIMIT_FSIZE); sites {
+		t.tell(FileFailed, "%s", FileLimit(limit))
 	}
 }
 
@@ -76,7 +80,7 @@ func FileLimit(size uint64) string {
 func (t *tracer) wroteShort(th *thread) {
 	if t.siteLimits(unix.RLIMIT_FSIZE) {
 		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%d", th.id, th.int(0)))
-		if bytes.HasPrefix(info, fmt.Appendf(nil, "pos:\t%d\n", t.inherited[unix.RLIMIT_FSIZE].Cur)) {
+		if bytes.HasPrefix(info, fmt.Appendf(nil, "pos:\t%d\n", limitOf(th.id, unix.RLIMIT_FSIZE).Cur)) {
 			t.tooLarge(th)
 		}
 	}
@@ -85,16 +89,47 @@ func (t *tracer) wroteShort(th *thread) {
 // Programs try how much memory or how many files they can have, and make do with less. So such a refusal counts only if its process fails.
 
 func limitCalls() []call {
-	return []call{{names: strings.Fields("mmap mmap2 mremap"), scope: scope{maps: true}, leave: func(t *tracer, th *thread, result int64) {
-		if result == -int64(unix.ENOMEM) {
-			t.refused(th, unix.RLIMIT_AS, "bytes of address space (ulimit -v)")
-			t.refused(th, unix.RLIMIT_DATA, "bytes of data (ulimit -d)")
+	on := func(errno syscall.Errno, do func(*tracer, *thread)) func(*tracer, *thread, int64) {
+		return func(t *tracer, th *thread, result int64) {
+			if result == -int64(errno) {
+				do(t, th)
+			}
 		}
-	}}}
+	}
+	noProcess := on(unix.EAGAIN, func(t *tracer, th *thread) {
+		t.processOf(th.id).cramped = "processes (ulimit -u, or its control group's)"
+	})
+	return []call{
+		{names: strings.Fields("mmap mmap2 mremap"), scope: scope{maps: true}, leave: on(unix.ENOMEM, (*tracer).noMemory)},
+		{names: strings.Fields("pipe pipe2 socket socketpair accept accept4 dup eventfd2 epoll_create1 memfd_create"), leave: on(unix.EMFILE, (*tracer).noFile)},
+		{names: strings.Fields("fork vfork clone3"), leave: noProcess},
+		{names: strings.Fields("clone"), when: []seccomp.Test{seccomp.Not(seccomp.Is(0, uint32(asChild)))}, leave: noProcess}, // a launcher has no tracer
+	}
+}
+
+func (t *tracer) noMemory(th *thread) {
+	t.refused(th, unix.RLIMIT_AS, "bytes of address space (ulimit -v)")
+	t.refused(th, unix.RLIMIT_DATA, "bytes of data (ulimit -d)")
+}
+
+func (t *tracer) noFile(th *thread) { t.refused(th, unix.RLIMIT_NOFILE, "open files (ulimit -n)") }
+
+// mayLackStack follows SIGSEGV. The stack would have grown to any address between it and the mapping below.
+func (t *tracer) mayLackStack(th *thread, address uint64) {
+	maps, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", th.id))
+	for line := range strings.Lines(string(maps)) {
+		var start, end uint64
+		if _, _ = fmt.Sscanf(line, "%x-%x", &start, &end); address < end {
+			if address < start && strings.HasSuffix(line, " [stack]\n") {
+				t.refused(th, unix.RLIMIT_STACK, "bytes of stack (ulimit -s)")
+			}
+			return
+		}
+	}
 }
 
 func (t *tracer) refused(th *thread, resource int, what string) {
-	if t.isSites(th, resource) {
-		t.processOf(th.id).cramped = fmt.Sprintf("%d %s", t.inherited[resource].Cur, what)
+	if limit, sites := t.sitesLimit(th, resource); sites {
+		t.processOf(th.id).cramped = fmt.Sprintf("%d %s", limit, what)
 	}
 }

@@ -256,6 +256,9 @@ func (t *tracer) admits(th *thread, signal syscall.Signal) bool {
 	if signal == unix.SIGBUS && info.code == badPage {
 		t.faulted(th, info.detail)
 	}
+	if signal == unix.SIGSEGV && info.code > 0 {
+		t.mayLackStack(th, info.detail)
+	}
 	if signal == unix.SIGXFSZ {
 		t.tooLarge(th)
 	}
