@@ -46,6 +46,9 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		b := shell(`for d in /tmp /var/tmp /dev/shm $TMPDIR; do echo $d >$d/x; cat $d/x; done`)
 		b.Image = m.input(name, string(data))
 		m.run(b).gives(map[string]string{"stdout": "/tmp\n/var/tmp\n/dev/shm\n/job/tmp\n", "stderr": ""})
+		stays := staying(m, "echo $n >out")
+		stays.Image = b.GetImage()
+		m.run(stays).gives(map[string]string{"out": "1\n2\n"})
 	}
 	for _, name := range []string{"image.sif", "image.tar"} {
 		data, err := os.ReadFile(filepath.Join(dir, name))
