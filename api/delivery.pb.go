@@ -23,6 +23,61 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Survey_Step int32
+
+const (
+	Survey_STEP_UNSPECIFIED Survey_Step = 0
+	Survey_STEP_PUT         Survey_Step = 1 // make the probe
+	Survey_STEP_LOOK        Survey_Step = 2
+	Survey_STEP_CONFIRM     Survey_Step = 3 // make the mark of it
+	Survey_STEP_DISCARD     Survey_Step = 4
+)
+
+// Enum value maps for Survey_Step.
+var (
+	Survey_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "STEP_PUT",
+		2: "STEP_LOOK",
+		3: "STEP_CONFIRM",
+		4: "STEP_DISCARD",
+	}
+	Survey_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"STEP_PUT":         1,
+		"STEP_LOOK":        2,
+		"STEP_CONFIRM":     3,
+		"STEP_DISCARD":     4,
+	}
+)
+
+func (x Survey_Step) Enum() *Survey_Step {
+	p := new(Survey_Step)
+	*p = x
+	return p
+}
+
+func (x Survey_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Survey_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_delivery_proto_enumTypes[0].Descriptor()
+}
+
+func (Survey_Step) Type() protoreflect.EnumType {
+	return &file_api_delivery_proto_enumTypes[0]
+}
+
+func (x Survey_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Survey_Step.Descriptor instead.
+func (Survey_Step) EnumDescriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{15, 0}
+}
+
 // Destination is storage outside the grid, as grid.yaml names it.
 type Destination struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -225,6 +280,7 @@ type DeliveryStatus struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"` // why it has stopped, or is delayed
 	DropsCopies   bool                   `protobuf:"varint,6,opt,name=drops_copies,json=dropsCopies,proto3" json:"drops_copies,omitempty"`
+	Removed       uint32                 `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"` // further jobs, which the folder lacks because their outputs had been removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,6 +355,13 @@ func (x *DeliveryStatus) GetDropsCopies() bool {
 		return x.DropsCopies
 	}
 	return false
+}
+
+func (x *DeliveryStatus) GetRemoved() uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
 }
 
 // Expiry is zero for a task that is kept until it is removed.
@@ -894,6 +957,8 @@ type DeliveryOrder struct {
 	Consignments  []*Consignment         `protobuf:"bytes,6,rep,name=consignments,proto3" json:"consignments,omitempty"`
 	ManifestOf    uint64                 `protobuf:"varint,7,opt,name=manifest_of,json=manifestOf,proto3" json:"manifest_of,omitempty"` // the task whose manifest follows the order
 	Retried       bool                   `protobuf:"varint,8,opt,name=retried,proto3" json:"retried,omitempty"`                         // so an earlier manifest may have as many jobs
+	TopMarked     bool                   `protobuf:"varint,9,opt,name=top_marked,json=topMarked,proto3" json:"top_marked,omitempty"`    // a claim at a folder on the stores' machines needs the mark at the destination's top
+	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +1049,134 @@ func (x *DeliveryOrder) GetRetried() bool {
 	return false
 }
 
+func (x *DeliveryOrder) GetTopMarked() bool {
+	if x != nil {
+		return x.TopMarked
+	}
+	return false
+}
+
+func (x *DeliveryOrder) GetSurvey() *Survey {
+	if x != nil {
+		return x.Survey
+	}
+	return nil
+}
+
+// Survey is one step in finding out whether the stores see the same folder at a destination's path, which then gets a mark.
+type Survey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          Survey_Step            `protobuf:"varint,1,opt,name=step,proto3,enum=tess.v1.Survey_Step" json:"step,omitempty"`
+	Probe         string                 `protobuf:"bytes,2,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Survey) Reset() {
+	*x = Survey{}
+	mi := &file_api_delivery_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Survey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Survey) ProtoMessage() {}
+
+func (x *Survey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_delivery_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Survey.ProtoReflect.Descriptor instead.
+func (*Survey) Descriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Survey) GetStep() Survey_Step {
+	if x != nil {
+		return x.Step
+	}
+	return Survey_STEP_UNSPECIFIED
+}
+
+func (x *Survey) GetProbe() string {
+	if x != nil {
+		return x.Probe
+	}
+	return ""
+}
+
+// TopView is what a store sees at the top of a destination.
+type TopView struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Probed        bool                   `protobuf:"varint,1,opt,name=probed,proto3" json:"probed,omitempty"`
+	WasMarked     bool                   `protobuf:"varint,2,opt,name=was_marked,json=wasMarked,proto3" json:"was_marked,omitempty"` // the store sees the mark there, or once did
+	Used          bool                   `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`                            // it holds more than the grid's own hidden files
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TopView) Reset() {
+	*x = TopView{}
+	mi := &file_api_delivery_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TopView) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TopView) ProtoMessage() {}
+
+func (x *TopView) ProtoReflect() protoreflect.Message {
+	mi := &file_api_delivery_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TopView.ProtoReflect.Descriptor instead.
+func (*TopView) Descriptor() ([]byte, []int) {
+	return file_api_delivery_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TopView) GetProbed() bool {
+	if x != nil {
+		return x.Probed
+	}
+	return false
+}
+
+func (x *TopView) GetWasMarked() bool {
+	if x != nil {
+		return x.WasMarked
+	}
+	return false
+}
+
+func (x *TopView) GetUsed() bool {
+	if x != nil {
+		return x.Used
+	}
+	return false
+}
+
 type Consignment struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stored        *Stored                `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
@@ -995,7 +1188,7 @@ type Consignment struct {
 
 func (x *Consignment) Reset() {
 	*x = Consignment{}
-	mi := &file_api_delivery_proto_msgTypes[15]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1200,7 @@ func (x *Consignment) String() string {
 func (*Consignment) ProtoMessage() {}
 
 func (x *Consignment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[15]
+	mi := &file_api_delivery_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1213,7 @@ func (x *Consignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consignment.ProtoReflect.Descriptor instead.
 func (*Consignment) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{15}
+	return file_api_delivery_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Consignment) GetStored() *Stored {
@@ -1046,15 +1239,17 @@ func (x *Consignment) GetHolders() []string {
 
 type DeliveryResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hitch         *Hitch                 `protobuf:"bytes,1,opt,name=hitch,proto3" json:"hitch,omitempty"`         // of the whole order
-	Consigned     []*Consigned           `protobuf:"bytes,2,rep,name=consigned,proto3" json:"consigned,omitempty"` // otherwise, for each consignment
+	Hitch         *Hitch                 `protobuf:"bytes,1,opt,name=hitch,proto3" json:"hitch,omitempty"`            // of the whole order
+	Consigned     []*Consigned           `protobuf:"bytes,2,rep,name=consigned,proto3" json:"consigned,omitempty"`    // otherwise, for each consignment
+	Top           *TopView               `protobuf:"bytes,3,opt,name=top,proto3" json:"top,omitempty"`                // of a survey
+	Removed       *uint32                `protobuf:"varint,4,opt,name=removed,proto3,oneof" json:"removed,omitempty"` // jobs that the folder's manifest lacks because their outputs have been removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeliveryResult) Reset() {
 	*x = DeliveryResult{}
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1261,7 @@ func (x *DeliveryResult) String() string {
 func (*DeliveryResult) ProtoMessage() {}
 
 func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[16]
+	mi := &file_api_delivery_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1274,7 @@ func (x *DeliveryResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliveryResult.ProtoReflect.Descriptor instead.
 func (*DeliveryResult) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{16}
+	return file_api_delivery_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeliveryResult) GetHitch() *Hitch {
@@ -1096,6 +1291,20 @@ func (x *DeliveryResult) GetConsigned() []*Consigned {
 	return nil
 }
 
+func (x *DeliveryResult) GetTop() *TopView {
+	if x != nil {
+		return x.Top
+	}
+	return nil
+}
+
+func (x *DeliveryResult) GetRemoved() uint32 {
+	if x != nil && x.Removed != nil {
+		return *x.Removed
+	}
+	return 0
+}
+
 type Consigned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hitch         *Hitch                 `protobuf:"bytes,1,opt,name=hitch,proto3" json:"hitch,omitempty"`
@@ -1107,7 +1316,7 @@ type Consigned struct {
 
 func (x *Consigned) Reset() {
 	*x = Consigned{}
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1328,7 @@ func (x *Consigned) String() string {
 func (*Consigned) ProtoMessage() {}
 
 func (x *Consigned) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[17]
+	mi := &file_api_delivery_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1341,7 @@ func (x *Consigned) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Consigned.ProtoReflect.Descriptor instead.
 func (*Consigned) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{17}
+	return file_api_delivery_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Consigned) GetHitch() *Hitch {
@@ -1160,14 +1369,15 @@ func (x *Consigned) GetCut() []string {
 type Hitch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reason        string                 `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
-	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"` // it will not pass until the owner acts, as when another file has the name
+	Lasting       bool                   `protobuf:"varint,2,opt,name=lasting,proto3" json:"lasting,omitempty"`   // it will not pass until the owner acts, as when another file has the name
+	Unmarked      bool                   `protobuf:"varint,3,opt,name=unmarked,proto3" json:"unmarked,omitempty"` // the destination's top has no mark
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hitch) Reset() {
 	*x = Hitch{}
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1389,7 @@ func (x *Hitch) String() string {
 func (*Hitch) ProtoMessage() {}
 
 func (x *Hitch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_delivery_proto_msgTypes[18]
+	mi := &file_api_delivery_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1402,7 @@ func (x *Hitch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hitch.ProtoReflect.Descriptor instead.
 func (*Hitch) Descriptor() ([]byte, []int) {
-	return file_api_delivery_proto_rawDescGZIP(), []int{18}
+	return file_api_delivery_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Hitch) GetReason() string {
@@ -1205,6 +1415,13 @@ func (x *Hitch) GetReason() string {
 func (x *Hitch) GetLasting() bool {
 	if x != nil {
 		return x.Lasting
+	}
+	return false
+}
+
+func (x *Hitch) GetUnmarked() bool {
+	if x != nil {
+		return x.Unmarked
 	}
 	return false
 }
@@ -1232,14 +1449,15 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\adeliver\x18\x01 \x01(\tR\adeliver\x12\x1f\n" +
 	"\vdrop_copies\x18\x02 \x01(\bR\n" +
 	"dropCopies\x12\x15\n" +
-	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\"\xa5\x01\n" +
+	"\x06keep_s\x18\x03 \x01(\x01R\x05keepS\"\xbf\x01\n" +
 	"\x0eDeliveryStatus\x12\x0e\n" +
 	"\x02to\x18\x01 \x01(\tR\x02to\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x1c\n" +
 	"\tdelivered\x18\x03 \x01(\rR\tdelivered\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12!\n" +
-	"\fdrops_copies\x18\x06 \x01(\bR\vdropsCopies\"6\n" +
+	"\fdrops_copies\x18\x06 \x01(\bR\vdropsCopies\x12\x18\n" +
+	"\aremoved\x18\a \x01(\rR\aremoved\"6\n" +
 	"\x06Expiry\x12\x15\n" +
 	"\x06keep_s\x18\x01 \x01(\x01R\x05keepS\x12\x15\n" +
 	"\x06left_s\x18\x02 \x01(\x01R\x05leftS\"y\n" +
@@ -1274,7 +1492,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\x9d\x02\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xe5\x02\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1284,21 +1502,44 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\fconsignments\x18\x06 \x03(\v2\x14.tess.v1.ConsignmentR\fconsignments\x12\x1f\n" +
 	"\vmanifest_of\x18\a \x01(\x04R\n" +
 	"manifestOf\x12\x18\n" +
-	"\aretried\x18\b \x01(\bR\aretried\"n\n" +
+	"\aretried\x18\b \x01(\bR\aretried\x12\x1d\n" +
+	"\n" +
+	"top_marked\x18\t \x01(\bR\ttopMarked\x12'\n" +
+	"\x06survey\x18\n" +
+	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\"\xa7\x01\n" +
+	"\x06Survey\x12(\n" +
+	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
+	"\x05probe\x18\x02 \x01(\tR\x05probe\"]\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bSTEP_PUT\x10\x01\x12\r\n" +
+	"\tSTEP_LOOK\x10\x02\x12\x10\n" +
+	"\fSTEP_CONFIRM\x10\x03\x12\x10\n" +
+	"\fSTEP_DISCARD\x10\x04\"T\n" +
+	"\aTopView\x12\x16\n" +
+	"\x06probed\x18\x01 \x01(\bR\x06probed\x12\x1d\n" +
+	"\n" +
+	"was_marked\x18\x02 \x01(\bR\twasMarked\x12\x12\n" +
+	"\x04used\x18\x03 \x01(\bR\x04used\"n\n" +
 	"\vConsignment\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1c\n" +
 	"\tsubfolder\x18\x02 \x01(\tR\tsubfolder\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"h\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xb7\x01\n" +
 	"\x0eDeliveryResult\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x120\n" +
-	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\"j\n" +
+	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\x12\"\n" +
+	"\x03top\x18\x03 \x01(\v2\x10.tess.v1.TopViewR\x03top\x12\x1d\n" +
+	"\aremoved\x18\x04 \x01(\rH\x00R\aremoved\x88\x01\x01B\n" +
+	"\n" +
+	"\b_removed\"j\n" +
 	"\tConsigned\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x12%\n" +
 	"\x05files\x18\x02 \x03(\v2\x0f.tess.v1.MemberR\x05files\x12\x10\n" +
-	"\x03cut\x18\x03 \x03(\tR\x03cut\"9\n" +
+	"\x03cut\x18\x03 \x03(\tR\x03cut\"U\n" +
 	"\x05Hitch\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
-	"\alasting\x18\x02 \x01(\bR\alasting2\xce\x02\n" +
+	"\alasting\x18\x02 \x01(\bR\alasting\x12\x1a\n" +
+	"\bunmarked\x18\x03 \x01(\bR\bunmarked2\xce\x02\n" +
 	"\aOutputs\x129\n" +
 	"\x06Export\x12\x16.tess.v1.ExportRequest\x1a\x17.tess.v1.DeliveryStatus\x12-\n" +
 	"\x04Keep\x12\x14.tess.v1.KeepRequest\x1a\x0f.tess.v1.Expiry\x126\n" +
@@ -1318,56 +1559,63 @@ func file_api_delivery_proto_rawDescGZIP() []byte {
 	return file_api_delivery_proto_rawDescData
 }
 
-var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_api_delivery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_delivery_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_api_delivery_proto_goTypes = []any{
-	(*Destination)(nil),              // 0: tess.v1.Destination
-	(*Keeping)(nil),                  // 1: tess.v1.Keeping
-	(*DeliveryStatus)(nil),           // 2: tess.v1.DeliveryStatus
-	(*Expiry)(nil),                   // 3: tess.v1.Expiry
-	(*ExportRequest)(nil),            // 4: tess.v1.ExportRequest
-	(*KeepRequest)(nil),              // 5: tess.v1.KeepRequest
-	(*QuotaRequest)(nil),             // 6: tess.v1.QuotaRequest
-	(*QuotaResponse)(nil),            // 7: tess.v1.QuotaResponse
-	(*QuotaRow)(nil),                 // 8: tess.v1.QuotaRow
-	(*ListDestinationsRequest)(nil),  // 9: tess.v1.ListDestinationsRequest
-	(*ListDestinationsResponse)(nil), // 10: tess.v1.ListDestinationsResponse
-	(*OpenDestination)(nil),          // 11: tess.v1.OpenDestination
-	(*WhereaboutsRequest)(nil),       // 12: tess.v1.WhereaboutsRequest
-	(*WhereaboutsResponse)(nil),      // 13: tess.v1.WhereaboutsResponse
-	(*DeliveryOrder)(nil),            // 14: tess.v1.DeliveryOrder
-	(*Consignment)(nil),              // 15: tess.v1.Consignment
-	(*DeliveryResult)(nil),           // 16: tess.v1.DeliveryResult
-	(*Consigned)(nil),                // 17: tess.v1.Consigned
-	(*Hitch)(nil),                    // 18: tess.v1.Hitch
-	(*Stored)(nil),                   // 19: tess.v1.Stored
-	(*Member)(nil),                   // 20: tess.v1.Member
+	(Survey_Step)(0),                 // 0: tess.v1.Survey.Step
+	(*Destination)(nil),              // 1: tess.v1.Destination
+	(*Keeping)(nil),                  // 2: tess.v1.Keeping
+	(*DeliveryStatus)(nil),           // 3: tess.v1.DeliveryStatus
+	(*Expiry)(nil),                   // 4: tess.v1.Expiry
+	(*ExportRequest)(nil),            // 5: tess.v1.ExportRequest
+	(*KeepRequest)(nil),              // 6: tess.v1.KeepRequest
+	(*QuotaRequest)(nil),             // 7: tess.v1.QuotaRequest
+	(*QuotaResponse)(nil),            // 8: tess.v1.QuotaResponse
+	(*QuotaRow)(nil),                 // 9: tess.v1.QuotaRow
+	(*ListDestinationsRequest)(nil),  // 10: tess.v1.ListDestinationsRequest
+	(*ListDestinationsResponse)(nil), // 11: tess.v1.ListDestinationsResponse
+	(*OpenDestination)(nil),          // 12: tess.v1.OpenDestination
+	(*WhereaboutsRequest)(nil),       // 13: tess.v1.WhereaboutsRequest
+	(*WhereaboutsResponse)(nil),      // 14: tess.v1.WhereaboutsResponse
+	(*DeliveryOrder)(nil),            // 15: tess.v1.DeliveryOrder
+	(*Survey)(nil),                   // 16: tess.v1.Survey
+	(*TopView)(nil),                  // 17: tess.v1.TopView
+	(*Consignment)(nil),              // 18: tess.v1.Consignment
+	(*DeliveryResult)(nil),           // 19: tess.v1.DeliveryResult
+	(*Consigned)(nil),                // 20: tess.v1.Consigned
+	(*Hitch)(nil),                    // 21: tess.v1.Hitch
+	(*Stored)(nil),                   // 22: tess.v1.Stored
+	(*Member)(nil),                   // 23: tess.v1.Member
 }
 var file_api_delivery_proto_depIdxs = []int32{
-	8,  // 0: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
-	11, // 1: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
-	15, // 2: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
-	0,  // 3: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
-	15, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
-	19, // 5: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
-	18, // 6: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
-	17, // 7: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
-	18, // 8: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
-	20, // 9: tess.v1.Consigned.files:type_name -> tess.v1.Member
-	4,  // 10: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
-	5,  // 11: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
-	6,  // 12: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
-	9,  // 13: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
-	12, // 14: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
-	2,  // 15: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
-	3,  // 16: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
-	7,  // 17: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
-	10, // 18: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
-	13, // 19: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
-	15, // [15:20] is the sub-list for method output_type
-	10, // [10:15] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 0: tess.v1.QuotaResponse.rows:type_name -> tess.v1.QuotaRow
+	12, // 1: tess.v1.ListDestinationsResponse.destinations:type_name -> tess.v1.OpenDestination
+	18, // 2: tess.v1.WhereaboutsResponse.consignment:type_name -> tess.v1.Consignment
+	1,  // 3: tess.v1.DeliveryOrder.destination:type_name -> tess.v1.Destination
+	18, // 4: tess.v1.DeliveryOrder.consignments:type_name -> tess.v1.Consignment
+	16, // 5: tess.v1.DeliveryOrder.survey:type_name -> tess.v1.Survey
+	0,  // 6: tess.v1.Survey.step:type_name -> tess.v1.Survey.Step
+	22, // 7: tess.v1.Consignment.stored:type_name -> tess.v1.Stored
+	21, // 8: tess.v1.DeliveryResult.hitch:type_name -> tess.v1.Hitch
+	20, // 9: tess.v1.DeliveryResult.consigned:type_name -> tess.v1.Consigned
+	17, // 10: tess.v1.DeliveryResult.top:type_name -> tess.v1.TopView
+	21, // 11: tess.v1.Consigned.hitch:type_name -> tess.v1.Hitch
+	23, // 12: tess.v1.Consigned.files:type_name -> tess.v1.Member
+	5,  // 13: tess.v1.Outputs.Export:input_type -> tess.v1.ExportRequest
+	6,  // 14: tess.v1.Outputs.Keep:input_type -> tess.v1.KeepRequest
+	7,  // 15: tess.v1.Outputs.Quota:input_type -> tess.v1.QuotaRequest
+	10, // 16: tess.v1.Outputs.ListDestinations:input_type -> tess.v1.ListDestinationsRequest
+	13, // 17: tess.v1.Outputs.Whereabouts:input_type -> tess.v1.WhereaboutsRequest
+	3,  // 18: tess.v1.Outputs.Export:output_type -> tess.v1.DeliveryStatus
+	4,  // 19: tess.v1.Outputs.Keep:output_type -> tess.v1.Expiry
+	8,  // 20: tess.v1.Outputs.Quota:output_type -> tess.v1.QuotaResponse
+	11, // 21: tess.v1.Outputs.ListDestinations:output_type -> tess.v1.ListDestinationsResponse
+	14, // 22: tess.v1.Outputs.Whereabouts:output_type -> tess.v1.WhereaboutsResponse
+	18, // [18:23] is the sub-list for method output_type
+	13, // [13:18] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_delivery_proto_init() }
@@ -1376,18 +1624,20 @@ func file_api_delivery_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
+	file_api_delivery_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_delivery_proto_rawDesc), len(file_api_delivery_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   19,
+			NumEnums:      1,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_delivery_proto_goTypes,
 		DependencyIndexes: file_api_delivery_proto_depIdxs,
+		EnumInfos:         file_api_delivery_proto_enumTypes,
 		MessageInfos:      file_api_delivery_proto_msgTypes,
 	}.Build()
 	File_api_delivery_proto = out.File

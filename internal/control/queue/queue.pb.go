@@ -639,8 +639,9 @@ type Delivery struct {
 	Claimed          bool                   `protobuf:"varint,7,opt,name=claimed,proto3" json:"claimed,omitempty"` // the folder has the task's mark
 	Jobs             uint32                 `protobuf:"varint,8,opt,name=jobs,proto3" json:"jobs,omitempty"`       // that it has done
 	Bytes            int64                  `protobuf:"varint,9,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`  // nothing is left to do, until a retry
-	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"` // why it was closed with something left
+	Closed           bool                   `protobuf:"varint,10,opt,name=closed,proto3" json:"closed,omitempty"`   // nothing is left to do, until a retry
+	Stopped          string                 `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`  // why it was closed with something left
+	Removed          uint32                 `protobuf:"varint,12,opt,name=removed,proto3" json:"removed,omitempty"` // of its jobs, those that the folder lacks because their outputs had been removed
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -752,6 +753,13 @@ func (x *Delivery) GetStopped() string {
 	return ""
 }
 
+func (x *Delivery) GetRemoved() uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
 // Export opens a delivery, or forgets one.
 type Export struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -861,7 +869,9 @@ type Advance struct {
 	Retries       uint32                 `protobuf:"varint,8,opt,name=retries,proto3" json:"retries,omitempty"`
 	Stopped       string                 `protobuf:"bytes,9,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	Bytes         int64                  `protobuf:"varint,5,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"` // of the destination, and so from now on of what has been read back
+	Region        string                 `protobuf:"bytes,10,opt,name=region,proto3" json:"region,omitempty"`    // of the destination, and so from now on of what has been read back
+	Removed       uint32                 `protobuf:"varint,11,opt,name=removed,proto3" json:"removed,omitempty"` // how many of jobs had no outputs left to copy
+	Found         uint32                 `protobuf:"varint,12,opt,name=found,proto3" json:"found,omitempty"`     // how many such jobs, of all so far, the folder has turned out to hold
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -964,6 +974,20 @@ func (x *Advance) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Advance) GetRemoved() uint32 {
+	if x != nil {
+		return x.Removed
+	}
+	return 0
+}
+
+func (x *Advance) GetFound() uint32 {
+	if x != nil {
+		return x.Found
+	}
+	return 0
 }
 
 // Prolong puts off a task's expiry.
@@ -5181,7 +5205,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"DropCopies\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x18\n" +
-	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xb5\x02\n" +
+	"\aobjects\x18\x02 \x03(\tR\aobjects\"\xcf\x02\n" +
 	"\bDelivery\x12 \n" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x1f\n" +
@@ -5195,12 +5219,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05bytes\x18\t \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06closed\x18\n" +
 	" \x01(\bR\x06closed\x12\x18\n" +
-	"\astopped\x18\v \x01(\tR\astopped\"U\n" +
+	"\astopped\x18\v \x01(\tR\astopped\x12\x18\n" +
+	"\aremoved\x18\f \x01(\rR\aremoved\"U\n" +
 	"\x06Export\x123\n" +
 	"\bdelivery\x18\x01 \x01(\v2\x17.tess.queue.v1.DeliveryR\bdelivery\x12\x16\n" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"?\n" +
 	"\tDelivered\x122\n" +
-	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xf8\x01\n" +
+	"\badvances\x18\x01 \x03(\v2\x16.tess.queue.v1.AdvanceR\badvances\"\xa8\x02\n" +
 	"\aAdvance\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
@@ -5212,7 +5237,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\astopped\x18\t \x01(\tR\astopped\x12\x14\n" +
 	"\x05bytes\x18\x05 \x01(\x03R\x05bytes\x12\x16\n" +
 	"\x06region\x18\n" +
-	" \x01(\tR\x06region\"6\n" +
+	" \x01(\tR\x06region\x12\x18\n" +
+	"\aremoved\x18\v \x01(\rR\aremoved\x12\x14\n" +
+	"\x05found\x18\f \x01(\rR\x05found\"6\n" +
 	"\aProlong\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x17\n" +
 	"\akeep_ms\x18\x02 \x01(\x03R\x06keepMs\"4\n" +
