@@ -26,9 +26,10 @@ type connPool struct {
 
 // pipe is one HTTP/2 connection, made when it is first needed.
 type pooledConn struct {
-	client *http.Client
-	reads  atomic.Int64
-	asked  int64 // bytes of the runs on it
+	client  *http.Client
+	reads   atomic.Int64
+	untried atomic.Pointer[sourceConn] // until it has carried a block
+	asked   int64                      // bytes of the runs on it
 }
 
 // take picks the connection for a run. give must follow.

@@ -30,12 +30,39 @@ const (
 	cutLooks = 3
 )
 
-// ways is what a cache knows of its ways out. Both maps are by the server's name.
+// ways is what a cache knows of its ways out. All are by the server's name.
 type ways struct {
 	// suspects failed a run which no other could supply. Each has the number of looks that have not reached it.
 	suspects sync.Map
 	// detours has those that are reached through a peer, with true once a look has found no direct way either.
 	detours sync.Map
+	// mute has those to which a direct connection opened and then carried nothing, as with a wrong MTU, and when.
+	mute sync.Map
+}
+
+// muteLeases is how long a way that was mute comes after the others.
+const muteLeases = 20
+
+// A sourceConn is a connection to an origin or a store.
+type sourceConn struct {
+	net.Conn
+	ways   *ways
+	server string
+	direct bool
+}
+
+// wasMute has the next connection prefer the other way.
+func (s *sourceConn) wasMute() {
+	if s.direct {
+		s.ways.mute.Store(s.server, time.Now())
+	} else {
+		s.ways.mute.Delete(s.server)
+	}
+}
+
+func (c *Cache) muteWay(server string) bool {
+	since, was := c.ways.mute.Load(server)
+	return was && time.Since(since.(time.Time)) < muteLeases*c.node.Directory().Lease()
 }
 
 func (w *ways) missed(looks int) (names []string) {
@@ -76,17 +103,24 @@ func (c *Cache) connect(ctx context.Context, network, address string) (_ net.Con
 			}
 		}
 	}
-	go func() {
-		conn, err := c.node.Dialer.DialContext(ctx, network, address)
-		offer(way{conn, err, true})
-	}()
-	start := detourAfter
-	if sure, _ := c.ways.detours.Load(name); sure == true {
+	start, mute := detourAfter, c.muteWay(name)
+	if sure, _ := c.ways.detours.Load(name); sure == true || mute {
 		start = 0
 	}
 	peers := c.members.matching(func(p *peer) bool { return p.answered })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	peers = peers[:min(len(peers), detourPeers)]
+	go func() {
+		if mute && len(peers) > 0 {
+			select {
+			case <-time.After(min(detourAfter, c.originPatience()/2)):
+			case <-ctx.Done():
+				return
+			}
+		}
+		conn, err := c.node.Dialer.DialContext(ctx, network, address)
+		offer(way{conn, err, true})
+	}()
 	for _, peer := range peers {
 		go func() {
 			select {
@@ -108,7 +142,7 @@ func (c *Cache) connect(ctx context.Context, network, address string) (_ net.Con
 				c.ways.detours.LoadOrStore(name, false)
 			}
 			if w.err == nil {
-				return w.conn, nil
+				return &sourceConn{w.conn, &c.ways, name, w.direct}, nil
 			} else if w.direct {
 				err = w.err
 				close(failed)
@@ -187,6 +221,9 @@ func (c *Cache) watchWays(ctx context.Context) error {
 }
 
 func (c *Cache) reviewDetour(ctx context.Context, name string) {
+	if c.muteWay(name) {
+		return
+	}
 	if server := c.node.Directory().Node(name); server != nil {
 		ctx, cancel := context.WithTimeout(ctx, c.originPatience())
 		defer cancel()

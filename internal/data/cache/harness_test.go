@@ -71,6 +71,7 @@ type testCache struct {
 	stop   func()
 	frozen sync.RWMutex // locked, it makes the cache's connections hang
 	wayIn  atomic.Bool  // set, it makes the answers crawl of one that is behind a proxy
+	muteTo sync.Map     // the addresses from which nothing arrives, likewise
 	// wrap, if set, is applied to the connections that the cache accepts.
 	wrap atomic.Pointer[func(net.Conn) net.Conn]
 }

@@ -107,6 +107,9 @@ func (r *region) startBehind(name string, passes func(address string) bool) *tes
 		if passes(req.Host) {
 			_, _ = io.WriteString(caller, "HTTP/1.1 200 OK\r\n\r\n")
 			go func() { _, _ = io.Copy(server, caller); _ = server.Close() }()
+			if _, mute := c.muteTo.Load(req.Host); mute {
+				_, _ = io.Copy(io.Discard, server)
+			}
 			_, _ = io.Copy(crawler{caller, &c.wayIn}, server)
 		}
 	}))

@@ -134,6 +134,9 @@ func (u *upstream) source(address string) *source {
 			if err != nil {
 				return nil, err
 			}
+			if way, ok := conn.(*sourceConn); ok {
+				p.untried.Store(way)
+			}
 			return countedConn{conn, p, s, u.link}, nil
 		}
 		return dial.WithToken(t, func() string { return u.node.Token(auth.Data) })
@@ -183,9 +186,13 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	err := f.Do(ctx, pooledConn.client, func(file content.File, b content.Block) error {
 		watchdog.Heard()
 		server.progressed()
+		pooledConn.untried.Store(nil)
 		return deliver(file, b)
 	})
 	if err != nil && ctx.Err() != nil {
+		if way := pooledConn.untried.Load(); way != nil && errors.Is(context.Cause(ctx), liveness.ErrSilent) {
+			way.wasMute()
+		}
 		return context.Cause(ctx)
 	}
 	return err
