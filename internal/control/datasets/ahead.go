@@ -35,9 +35,10 @@ type sweep struct {
 	again time.Time // if it has passed over a file
 }
 
-// An unhashed file is one whose first read would wait for several origins.
+// An unhashed file is one whose first read would wait for several origins, or of which some origins have never been asked.
 type unhashed struct {
 	*api.File
+	job     func(*hasher, context.Context, *sweep, unhashed)
 	index   uint64 // in its dataset
 	origins []*api.Node
 }
@@ -46,6 +47,8 @@ type hasher struct {
 	*Service
 	turns errgroup.Group
 	pace  *rate.Limiter
+
+	audited sync.Map // by auditedCopy: whether it was found alike
 
 	mu      sync.Mutex
 	sweeps  map[uint64]*sweep    // by dataset
@@ -95,7 +98,7 @@ func (h *hasher) work(ctx, round context.Context) error {
 					break
 				}
 				from = f.index + 1
-				h.turns.Go(func() error { h.hash(ctx, s, f); return nil })
+				h.turns.Go(func() error { f.job(h, ctx, s, f); return nil })
 			}
 			goOn = goOn && h.advance(s, from, end, nil)
 		}
@@ -168,12 +171,14 @@ func (h *hasher) page(d *catalog.Header, index, end uint64) (files []unhashed, e
 	err = h.Front.Log.View(func(r pebble.Reader) error {
 		return d.Members(r, index, func(m catalog.Member) (bool, error) {
 			f, err := catalog.File(r, m.File)
-			if err == nil && f.Adler32 == nil && len(f.GetHash()) == 0 && f.GetSize() > 0 {
+			if err == nil && f.Adler32 == nil && (len(f.GetHash()) == 0 || len(f.GetOrigins()) == 0) && f.GetSize() > 0 {
 				var past catalog.Past
 				past, err = catalog.PastOf(r, f)
 				needed := slices.DeleteFunc(holders(origins, f), func(n *api.Node) bool { return !awaited(n, nil, slices.Contains(past.Seen, n.GetName()), false) })
-				if len(needed) > 1 {
-					files = append(files, unhashed{f, index, needed})
+				if len(needed) > 1 && len(f.GetHash()) == 0 {
+					files = append(files, unhashed{f, (*hasher).hash, index, needed})
+				} else if unasked := h.unasked(origins, f, past); len(unasked) > 0 {
+					files = append(files, unhashed{f, (*hasher).audit, index, unasked})
 				}
 			}
 			index++
@@ -188,18 +193,21 @@ func (h *hasher) hash(ctx context.Context, s *sweep, f unhashed) {
 	for i := range f.origins {
 		origin := f.origins[(f.index+uint64(i))%uint64(len(f.origins))]
 		outcome := h.ask(ctx, origin, &api.HashAheadRequest{File: f.File, Lead: i == len(f.origins)-1})
-		if outcome == api.HashAheadResponse_OUTCOME_UNSPECIFIED {
-			continue
+		if outcome != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
+			h.putOff(s, f, origin, outcome)
+			return
 		}
-		lease := h.Front.Directory().Lease()
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if outcome == api.HashAheadResponse_OUTCOME_NOT_NOW {
-			s.next, h.resting[origin.GetName()] = min(s.next, f.index), time.Now().Add(lease)
-		} else {
-			s.again = time.Now().Add(aheadRest * lease)
-		}
-		return
+	}
+}
+
+func (h *hasher) putOff(s *sweep, f unhashed, origin *api.Node, outcome api.HashAheadResponse_Outcome) {
+	lease := h.Front.Directory().Lease()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if outcome == api.HashAheadResponse_OUTCOME_NOT_NOW {
+		s.next, h.resting[origin.GetName()] = min(s.next, f.index), time.Now().Add(lease)
+	} else {
+		s.again = time.Now().Add(aheadRest * lease)
 	}
 }
 
@@ -209,7 +217,7 @@ func (h *hasher) ask(ctx context.Context, origin *api.Node, req *api.HashAheadRe
 		// A job may have had the file read meanwhile, or the reading may have ended between two requests.
 		var entry *api.File
 		_ = h.Front.Log.View(func(r pebble.Reader) (err error) { entry, err = catalog.File(r, req.GetFile().GetId()); return err })
-		if len(entry.GetHash()) > 0 {
+		if len(entry.GetHash()) > len(req.GetFile().GetHash()) {
 			return api.HashAheadResponse_OUTCOME_UNSPECIFIED
 		}
 		brief, cancel := context.WithTimeout(ctx, hashPatience)

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/frontend"
+	"example.org/tess/internal/control/queue"
 )
 
 // strandedHold is how long a check waits for a search before it says that one is under way.
@@ -24,6 +25,7 @@ type strandedSearch struct {
 	staying, drained []*api.Node
 	anyDown          bool
 	abandon          func()
+	alike            *sync.Map // the ids of the files whose copies have been compared, in this search or those before it
 
 	done    chan struct{}
 	problem string
@@ -54,7 +56,7 @@ func (s *Stranded) Lead(leading context.Context) {
 
 // Problem says why they cannot, or returns "".
 func (s *Stranded) Problem(ctx context.Context, nodes []*api.NodeState) string {
-	wanted := &strandedSearch{done: make(chan struct{})}
+	wanted := &strandedSearch{done: make(chan struct{}), alike: new(sync.Map)}
 	var leaving []string
 	for _, n := range nodes {
 		switch node := n.GetNode(); {
@@ -88,12 +90,12 @@ func (s *Stranded) searchFor(wanted *strandedSearch) *strandedSearch {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	lease := s.Service.Front.Directory().Lease()
-	if s.newest != nil && s.newest.leaving != wanted.leaving {
+	if s.newest != nil && (s.newest.leaving != wanted.leaving || !slices.Equal(api.Addresses(s.newest.staying), api.Addresses(wanted.staying))) {
 		s.newest.abandon()
 		s.newest, s.last = nil, nil
 	}
 	if s.newest != nil && !s.newest.ended.IsZero() && time.Since(s.newest.ended) > lease/4 {
-		s.newest, s.last = nil, s.newest
+		s.newest, s.last, wanted.alike = nil, s.newest, s.newest.alike
 	}
 	if s.newest == nil && wanted.leaving != "" && s.leading != nil {
 		ctx, cancel := context.WithCancel(s.leading)
@@ -129,43 +131,107 @@ func (svc *Service) findStranded(ctx context.Context, search *strandedSearch) (p
 	}
 	for _, h := range datasets {
 		for from := uint64(0); from < h.GetDataset().GetFiles(); from += catalog.PageSize {
-			files, err := svc.notHeldBy(ctx, h, from, search.staying)
-			if err == nil {
-				files, err = svc.lackedBy(ctx, search.staying, files, true)
-			}
-			if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
-				var nowhere []*api.File
-				nowhere, err = svc.lackedBy(ctx, search.drained, files, false)
-				files = slices.DeleteFunc(files, func(f *api.File) bool { return slices.Contains(nowhere, f) })
-			}
-			if err != nil {
-				return "", err
-			} else if len(files) > 0 {
-				problem = fmt.Sprintf("no origin but %s may have %q of the dataset %s", search.leaving, files[0].GetPath(), h.Ref())
-				if needsProof(files[0]) {
-					problem += ", with the other names that it had when it was added: copy those too, or read it once before the drain"
-				}
-				return problem, nil
+			if problem, err = svc.strandedAmong(ctx, search, "the dataset "+h.Ref(), func(r pebble.Reader) (ids []uint64, err error) {
+				err = h.Members(r, from, func(m catalog.Member) (bool, error) {
+					ids = append(ids, m.File)
+					return len(ids) < catalog.PageSize, nil
+				})
+				return ids, err
+			}); problem != "" || err != nil {
+				return problem, err
 			}
 		}
 	}
-	return "", nil
+	return svc.strandedOfTasks(ctx, search, datasets)
 }
 
-// notHeldBy returns those of a page of a dataset's files in the archive whose entries name none of some origins.
-func (svc *Service) notHeldBy(ctx context.Context, h *catalog.Header, from uint64, origins []*api.Node) ([]*api.File, error) {
-	return frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (files []*api.File, err error) {
-		left := catalog.PageSize
-		err = h.Members(r, from, func(m catalog.Member) (bool, error) {
-			f, err := catalog.File(r, m.File)
-			if err == nil && f.GetObject() == "" && !slices.ContainsFunc(origins, func(n *api.Node) bool { return slices.Contains(f.GetOrigins(), n.GetName()) }) {
-				files = append(files, f)
+// strandedOfTasks looks at the unfinished tasks whose datasets have been removed.
+func (svc *Service) strandedOfTasks(ctx context.Context, search *strandedSearch, datasets []*catalog.Header) (problem string, _ error) {
+	listed := map[string]bool{}
+	for _, h := range datasets {
+		listed[h.Ref()] = true
+	}
+	spans, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) (map[uint64]uint32, error) {
+		spans := map[uint64]uint32{}
+		return spans, queue.List(r, "", 0, func(id uint64, p *queue.Progress) (bool, error) {
+			if p.GetEndedMs() != 0 {
+				return true, nil
 			}
-			left--
-			return left > 0, err
+			v, err := queue.Read(r, id)
+			if err == nil && slices.ContainsFunc(v.Info.GetSpec().GetDatasets(), func(ref string) bool { return !listed[ref] }) {
+				spans[id] = v.Info.GetSpan()
+			}
+			return true, err
 		})
-		return files, err
 	})
+	for task, span := range spans {
+		for job := uint32(0); job < span && problem == "" && err == nil; {
+			problem, err = svc.strandedAmong(ctx, search, fmt.Sprint("task ", task), func(r pebble.Reader) (ids []uint64, _ error) {
+				v, err := queue.Read(r, task)
+				for ; err == nil && job < span && len(ids) < catalog.PageSize; job++ {
+					var plan *queue.Plan
+					plan, err = v.Plan(job)
+					ids = append(append(ids, plan.GetFiles()...), plan.GetFriends()...)
+				}
+				return slices.DeleteFunc(ids, func(id uint64) bool { return id == 0 }), err
+			})
+		}
+	}
+	return problem, err
+}
+
+// strandedAmong looks at one page of the files of a dataset or a task.
+func (svc *Service) strandedAmong(ctx context.Context, search *strandedSearch, of string, page func(pebble.Reader) ([]uint64, error)) (problem string, _ error) {
+	doubted, err := frontend.Browse(ctx, svc.Front, func(r pebble.Reader) ([]*api.File, error) {
+		ids, err := page(r)
+		if err != nil {
+			return nil, err
+		}
+		return search.inDoubt(r, ids)
+	})
+	if err != nil {
+		return "", err
+	}
+	files, err := svc.lackedBy(ctx, search.staying, slices.Clone(doubted), true)
+	if err == nil && !search.anyDown { // what no origin has is not lost by retiring one
+		var nowhere []*api.File
+		nowhere, err = svc.lackedBy(ctx, search.drained, files, false)
+		isNowhere := func(f *api.File) bool { return slices.Contains(nowhere, f) }
+		files, doubted = slices.DeleteFunc(files, isNowhere), slices.DeleteFunc(doubted, isNowhere)
+	}
+	if err != nil {
+		return "", err
+	} else if len(files) == 0 {
+		return svc.unlikeCopy(ctx, search, of, doubted), nil
+	}
+	problem = fmt.Sprintf("no origin but %s may have %q of %s", search.leaving, files[0].GetPath(), of)
+	if needsProof(files[0]) {
+		problem += ", with the other names that it had when it was added: copy those too, or read it once before the drain"
+	}
+	return problem, nil
+}
+
+// inDoubt returns those of some files in the archive that the staying origins must be asked about. An entry says where its
+// file was when it was added. That is good enough while an origin is only down, but not for retiring one.
+func (search *strandedSearch) inDoubt(r pebble.Reader, ids []uint64) (files []*api.File, _ error) {
+	for _, id := range ids {
+		f, err := catalog.File(r, id)
+		if err != nil {
+			return nil, err
+		} else if f.GetObject() != "" {
+			continue
+		}
+		past, err := catalog.PastOf(r, f)
+		if err != nil {
+			return nil, err
+		}
+		if len(search.drained) > 0 || !slices.ContainsFunc(search.staying, func(n *api.Node) bool {
+			return slices.Contains(f.GetOrigins(), n.GetName()) && !slices.Contains(past.Gone, n.GetName())
+		}) {
+			files = append(files, f)
+		}
+	}
+	return files, nil
 }
 
 // needsProof reports whether an entry's first read has yet to show that its name has not moved.

@@ -182,8 +182,9 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 		case err != nil:
 			return nil, err
 		case good && p.unwanted.Load():
+			t.trouble.acquit(file)
 			return r.tree, nil
-		case repeated && p.unwanted.Load(): // a mirror may yet catch up before the file is needed
+		case repeated && p.unwanted.Load() && len(file.GetHash()) == 0: // a mirror may yet catch up before the file is needed
 			return nil, fmt.Errorf("%q %s", file.GetPath(), fault)
 		case good:
 			t.trouble.acquit(file)

@@ -1,0 +1,125 @@
+package datasets
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+)
+
+// An origin that was down when a file with no checksum was added, or that joined later, had no say in its hash. This file compares its copy after all.
+
+// finalHashes is askHashes, once all the readings have ended.
+func (svc *Service) finalHashes(ctx context.Context, origins []*api.Node, f *api.File) []*api.HashResponse {
+	for round := rand.Text(); ; {
+		if answers := slices.Collect(maps.Values(svc.askHashes(ctx, origins, f, round))); !slices.ContainsFunc(answers, (*api.HashResponse).GetPending) {
+			return answers
+		}
+	}
+}
+
+// unlikeCopy describes a file whose bytes a drain would lose, though an origin that stays lists one of its size.
+func (svc *Service) unlikeCopy(ctx context.Context, search *strandedSearch, of string, files []*api.File) (problem string) {
+	comparing, ctx := errgroup.WithContext(ctx)
+	comparing.SetLimit(aheadTurns)
+	for _, f := range files {
+		hadSay := len(f.GetHash()) > 0 && len(f.GetOrigins()) > 0 && len(holders(search.staying, f)) > 0
+		if _, done := search.alike.Load(f.GetId()); done || hadSay || f.Adler32 != nil || len(holders(search.drained, f)) == 0 {
+			continue
+		}
+		comparing.Go(func() error {
+			if !svc.outlastsDrain(ctx, search, f) {
+				return fmt.Errorf("no origin but %s has shown the same bytes for %q of %s: copy it again", search.leaving, f.GetPath(), of)
+			}
+			search.alike.Store(f.GetId(), true)
+			return nil
+		})
+	}
+	if err := comparing.Wait(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
+// outlastsDrain reports whether the staying origins have what the draining ones can still give of a file.
+func (svc *Service) outlastsDrain(ctx context.Context, search *strandedSearch, f *api.File) bool {
+	staying := svc.finalHashes(ctx, search.staying, f)
+	stays := func(hash []byte) bool {
+		return len(hash) > 0 && slices.ContainsFunc(staying, func(a *api.HashResponse) bool { return bytes.Equal(a.GetHash(), hash) })
+	}
+	if stays(f.GetHash()) {
+		return true
+	}
+	drained := holders(search.drained, f)
+	leaving := svc.finalHashes(ctx, drained, f)
+	return len(leaving) == len(drained) && !slices.ContainsFunc(leaving, func(a *api.HashResponse) bool {
+		isTheFile := len(a.GetHash()) > 0 && (len(f.GetHash()) == 0 || bytes.Equal(a.GetHash(), f.GetHash()))
+		return a.GetFailed() || isTheFile && !stays(a.GetHash())
+	})
+}
+
+// unasked returns the origins that may have a copy of a file, for all that its list could tell.
+func (h *hasher) unasked(origins []*api.Node, f *api.File, past catalog.Past) []*api.Node {
+	if len(f.GetOrigins()) > 0 || f.GetObject() != "" {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
+		alike, _ := h.audited.Load(auditedCopy{f.GetId(), n.GetName()})
+		return alike == true || n.GetDraining() || alike == nil && slices.Contains(past.Seen, n.GetName()) || slices.Contains(past.Gone, n.GetName())
+	})
+}
+
+type auditedCopy struct {
+	file   uint64
+	origin string
+}
+
+// A sweep comes back after so many leases for files that have yet to be read, and for copies that may have been mended.
+const unreadLeases, unlikeLeases = 3, 10
+
+func (h *hasher) comeBack(s *sweep, leases time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if at := time.Now().Add(leases * h.Front.Directory().Lease()); s.again.IsZero() || at.Before(s.again) {
+		s.again = at
+	}
+}
+
+// audit has an origin report its copy if that differs from the one that was read first.
+func (h *hasher) audit(ctx context.Context, s *sweep, f unhashed) {
+	if len(f.GetHash()) == 0 {
+		h.comeBack(s, unreadLeases)
+		return
+	}
+	for _, origin := range f.origins {
+		outcome, its := h.ask(ctx, origin, &api.HashAheadRequest{File: f.File}), auditedCopy{f.GetId(), origin.GetName()}
+		_, wasUnlike := h.audited.Load(its)
+		if outcome == api.HashAheadResponse_OUTCOME_UNSPECIFIED {
+			switch answers := h.finalHashes(ctx, []*api.Node{origin}, f.File); {
+			case len(answers) == 0:
+				outcome = api.HashAheadResponse_OUTCOME_NOT_NOW
+			case answers[0].GetFailed():
+				outcome = api.HashAheadResponse_OUTCOME_NOT_THIS
+			case len(answers[0].GetHash()) > 0 && (wasUnlike || !bytes.Equal(answers[0].GetHash(), f.GetHash())):
+				if h.ask(ctx, origin, &api.HashAheadRequest{File: f.File, Lead: true}) != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
+					h.audited.Store(its, false)
+					h.comeBack(s, unlikeLeases)
+					continue
+				}
+			}
+		}
+		if outcome != api.HashAheadResponse_OUTCOME_UNSPECIFIED {
+			h.putOff(s, f, origin, outcome)
+			return
+		}
+		h.audited.Store(its, true)
+	}
+}

@@ -1,0 +1,71 @@
+package datasets_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func (g grid) awaitProblem(want string) {
+	g.Helper()
+	g.Eventually("the check to say "+want, func() bool {
+		stdout, stderr, code := g.Try("grid", "--check")
+		return (code == 0) == (want == "") && strings.Contains(stdout+stderr, want)
+	})
+}
+
+func TestADrainComparesTheCopiesOfAnOriginThatJoinedLater(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	for _, name := range []string{"run/read", "run/unread"} {
+		g.Write(g.Archive, name, []byte("good"))
+	}
+	g.add("run")
+	g.Run("cat", "--region", "r0", "d", "run/read")
+	g.Write(later, "run/read", []byte("goof"))
+	g.Write(later, "run/unread", []byte("goof"))
+	g.addOrigin("later", later)
+	g.Run("admin", "node", "drain", "origin-0")
+	g.awaitProblem("the same bytes")
+	g.Write(later, "run/read", []byte("good"))
+	g.awaitProblem(`the same bytes for "run/unread"`)
+	g.Write(later, "run/unread", []byte("good"))
+	g.awaitProblem("")
+}
+
+func TestADrainTakesNoEntrysWordForWhereItsFileIs(t *testing.T) {
+	t.Parallel()
+	g, later := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(g.Archive, "run/stays", []byte("good"))
+	g.Write(g.Archive, "run/moves", []byte("good"))
+	g.add("run")
+	task := g.Run("submit", "--dataset", "d", "--", "sh", "-c", "sleep 600", "{input}")
+	g.Run("hold", task)
+	g.Write(later, "run/moves", []byte("good"))
+	g.check(os.Remove(g.Archive + "/run/moves"))
+	g.addOrigin("later", later)
+	g.Run("admin", "node", "drain", "later")
+	g.awaitProblem(`"run/moves" of the dataset`)
+	g.Run("dataset", "rm", "d")
+	g.awaitProblem(`"run/moves" of task ` + task)
+}
+
+func TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack(t *testing.T) {
+	t.Parallel()
+	g, mirror := start(t, func(s *api.Settings) { s.LeaseS = 3 }), t.TempDir()
+	g.Write(g.Archive, "run/f", []byte("good"))
+	g.Write(mirror, "run/f", []byte("goof"))
+	g.Write(mirror, "list", []byte("run/f\t4\n"))
+	g.addOrigin("rotten", mirror)
+	g.Kill("origin-0")
+	g.add("--from", mirror+"/list")
+	got := g.Run("cat", "--region", "r0", "d", "run/f")
+	g.check(g.Start("origin-0"))
+	g.awaitProblem("run/f")
+	t.Run("first read", func(t *testing.T) {
+		bugtest.Shows(t, got == "goof", "3216: a rotten copy is believed while its mirror has been down since the list was added", got)
+	})
+}

@@ -1,0 +1,14 @@
+# A rotten copy was believed if its mirror was down at first
+
+**Found by** an independent model tester of the caches.
+
+**How it showed.** A list was added and first read while the sound mirror was down. Jobs committed from the rotten copy, also after the mirror was back, and the check passed.
+
+**Cause.** An origin that has never been seen with a path has no say in its hash, and was never asked later.
+
+**Fix.** Only in part. The leader now has such an origin hash its copy once it answers, and `tess grid --check` names a file whose copies differ. Jobs still read the first.
+Waiting for every silent origin was rejected: this one cannot be told from an unrelated origin that is down, for which jobs must not wait ([1467](1467-list-waits-for-a-stranger.md)). Stopping later jobs needs a logged mark on the entry, and a way for an admin to say which copy is right. That has not been tried.
+
+**Test.** `TestAMirrorThatWasDownAtFirstIsComparedWhenItIsBack`, whose last part is expected to fail.
+
+**Cost.** An origin that joins reads each file with no checksum that jobs have read, unless it has `--hash-ahead=false`.
