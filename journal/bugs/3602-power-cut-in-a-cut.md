@@ -12,4 +12,6 @@ Changing what the log records of a handout was rejected: it needs a gate, and wo
 
 **Test.** `TestAJobResumesFromTheFurthestSaveWhateverWasToldOfIt`, `TestAnEarlierAttemptsSaveCountsIfItIsFurther`, `TestAJobLooksAtTheSavesOfAHandoutWhoseProgressWasForgotten`, `TestWhatAnotherRelaysHandoutHasSavedOutlastsAPowerCut`.
 
+**Limit.** If every relay has lost its ledger and the pilot is dead too, nobody names the handout, and its job starts again. The caches could name it, but not the token of its pilot, which may have been revoked.
+
 **Cost.** A job with several lines of saves makes one more round of questions, and fetches twice if the likeliest was not the furthest. With no leader, a relay appends an entry for each save. Neither is measured. No format changes.

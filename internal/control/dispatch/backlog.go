@@ -31,6 +31,8 @@ type backlog struct {
 	doubted  doubts                        // handouts that may be lost, whose jobs are kept from the scheduler
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
+	storeless []string // regions whose stores are away
+
 	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach
 	suspects map[uint64]bool // tasks that the scheduler may have forgotten
 	judging  bool            // the write that will tell is on its way to the log

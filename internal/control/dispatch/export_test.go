@@ -68,3 +68,9 @@ func (s *Service) Expire(ctx context.Context, incarnation uint64) bool {
 	})
 	return known
 }
+
+// Storeless reports whether some region's stores are taken to be away.
+func (s *Service) Storeless(ctx context.Context) bool {
+	some, _ := ask(ctx, s, func(r *reconciler) bool { return len(r.backlog.storeless) > 0 })
+	return some
+}

@@ -44,6 +44,8 @@ type grid struct {
 	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
 	copies      atomic.Int32           // the receipts.Verdict on every output
 	pilots      uint64
+
+	regionsStoresDown atomic.Bool
 }
 
 func start(t *testing.T, settings *api.Settings) *grid {
@@ -60,6 +62,9 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load(), FreeBytes: 1 << 30}}
 		if g.storeAlone.Load() {
 			return []*api.NodeState{store, {Node: store.Node}}
+		}
+		if down := (&api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE, Region: "r0"}}); g.regionsStoresDown.Load() {
+			return []*api.NodeState{store, store, down, down}
 		}
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {

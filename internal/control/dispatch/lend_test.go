@@ -7,8 +7,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/stock"
-	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/dial"
 )
 

@@ -236,6 +236,8 @@ func (r *reconciler) sweep() {
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		r.sched.SetKeeps(region.GetName(), placement.Keeps(nodes, region.GetName()))
 	}
+	// A region that is cut off works on with its stores.
+	r.backlog.watchStores(slices.DeleteFunc(slices.Clone(nodes), func(n *api.NodeState) bool { return !(returns{r}).hasSpoken(n.GetNode().GetRegion()) }))
 	r.sweepRations(nodes)
 }
 

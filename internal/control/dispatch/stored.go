@@ -1,6 +1,10 @@
 package dispatch
 
 import (
+	"maps"
+	"slices"
+
+	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/schedule"
 )
@@ -15,9 +19,36 @@ func (b *backlog) withStores(u schedule.Job) schedule.Job {
 		if b.chained[u.ID.Task] = err == nil && f.GetObject() != ""; !b.chained[u.ID.Task] { // whoever needs the file reports an error
 			break
 		}
-		if regions := f.GetRegions(); len(regions) > 0 && b.dir.Region(regions[0]) != nil {
+		if regions := f.GetRegions(); len(regions) > 0 && slices.Contains(b.storeless, regions[0]) {
+			u.Inputs[i].StoresAway = true
+		} else if len(regions) > 0 && b.dir.Region(regions[0]) != nil {
 			u.Inputs[i].Stored = regions[0]
 		}
 	}
 	return u
+}
+
+// watchStores has chained tasks read afresh when two of a region's stores go down, and so perhaps both copies of an input, or when they are back.
+// Meanwhile such inputs are staged like any others, and no job waits for them in a slot.
+func (b *backlog) watchStores(nodes []*api.NodeState) {
+	var storeless []string
+	down := map[string]int{}
+	for _, n := range nodes {
+		if region := n.GetNode().GetRegion(); n.GetNode().GetRole() == api.Role_ROLE_STORE && !n.GetUp() && b.dir.Region(region) != nil {
+			if down[region]++; down[region] == 2 {
+				storeless = append(storeless, region)
+			}
+		}
+	}
+	if slices.Sort(storeless); b.now < b.graceUntil || slices.Equal(storeless, b.storeless) {
+		return
+	}
+	b.storeless = storeless
+	tasks := slices.DeleteFunc(slices.Sorted(maps.Keys(b.tasks)), func(task uint64) bool { return !b.chained[task] })
+	for _, task := range tasks { // all first, since they may share files
+		b.sched.CloseTask(task)
+	}
+	for _, task := range tasks {
+		b.open(b.tasks[task])
+	}
 }

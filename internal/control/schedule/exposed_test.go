@@ -86,3 +86,19 @@ func TestAStragglerThatCannotSaveIsRacedOnASteadyMachineFirst(t *testing.T) {
 		t.Error(races)
 	}
 }
+
+func TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots(t *testing.T) {
+	g, job := newRig(t, Config{}), Job{Saves: true, Estimate: 36_000, Steps: 5, End: 5, CutFrom: 1, Share: 1}
+	g.SetSupply("f", steadyCore(), 10)
+	g.join(spotCore())
+	g.submit(Task{User: "u", Saving: Saving{ByStep: true}}, job)
+	for leases := range 25 {
+		if g.match(); len(g.running) > 0 && leases < 20 {
+			t.Fatalf("it took a reclaimable machine after %d leases", leases)
+		}
+		g.Advance(g.state.Now + lease)
+	}
+	if len(g.running) == 0 {
+		t.Error("it still waits beside an idle pilot")
+	}
+}

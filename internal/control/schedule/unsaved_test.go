@@ -120,16 +120,16 @@ func TestALongJobLeavesTheOnlySteadyMachineIfItFailedThere(t *testing.T) {
 	}
 }
 
-func TestAJobOfRareSavesWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.T) {
+func TestAJobOfRareSavesWaitsForAFactorysSteadyPilotsOnlyTwentyLeases(t *testing.T) {
 	g := newRig(t, Config{})
 	g.SetSupply("f", Machine{Resources: Resources{Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, Region: "a"}, 10)
 	spot := g.join(Machine{Resources: Resources{Cores: 1}, Region: "a", Reclaimable: true})
 	task, began := g.submit(Task{User: "u", Saving: Saving{Every: 7200}}, Job{Saves: true, Estimate: 7200}), g.state.Now
-	for g.state.Now < began+7000 {
+	for g.state.Now < began+20*lease {
 		g.expect()
 		g.Advance(g.state.Now + lease)
 	}
-	g.Advance(began + 10_000)
+	g.Advance(began + 22*lease)
 	g.expect([2]uint64{task, spot})
 }
 

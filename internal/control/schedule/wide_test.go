@@ -57,3 +57,19 @@ func TestACoreThatATasksJobsCannotUseIsNotKeptFromOthers(t *testing.T) {
 	}
 	g.expect([2]uint64{g.submit(Task{User: "alice"}, reading()), pilot})
 }
+
+func TestAnInputWhoseStoresHaveGoneIsColdThoughAJobStillReadsIt(t *testing.T) {
+	g, job := newRig(t, Config{Links: links()}), reading(1)
+	g.hold("a")
+	g.join(Machine{Resources: Resources{Cores: 1}, Region: "a"})
+	job.Inputs[0].Stored = "a"
+	task := g.submit(Task{User: "u"}, many(3, job)...)
+	running := g.match()[0]
+	g.CloseTask(task)
+	job.Inputs[0].Stored, job.Inputs[0].StoresAway = "", true
+	g.submit(Task{User: "u"}, many(2, job)...)
+	g.expect()
+	g.End(running.ID, nil)
+	g.expect()
+	g.audit()
+}

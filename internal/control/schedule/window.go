@@ -183,7 +183,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	for i, in := range spec.Inputs {
 		j.Inputs[i] = state.Input{File: g.File(in.File), First: in.First, End: in.End}
 		j.Inputs[i].File.Size = in.Size
-		g.NoteStored(j.Inputs[i].File, in.Stored)
+		g.NoteStored(j.Inputs[i].File, in)
 		j.Bytes += in.Size
 	}
 	for _, lost := range spec.Lost {

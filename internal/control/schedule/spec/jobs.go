@@ -107,6 +107,7 @@ type Input struct {
 	File       uint64
 	Size       int64
 	First, End uint32 // the steps that read it
+	StoresAway bool   // it stayed in a region whose stores are down
 	Stored     string // the region whose stores have it, if it is an output that stayed in one
 }
 

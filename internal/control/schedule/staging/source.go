@@ -85,7 +85,8 @@ func givesUpOn(r *state.Region, o *state.Source) bool { return r.Path(o).Stuck >
 const leastSpare = 0.4
 
 // supplier returns the source that should send f to r fastest now, or nil if none has room for a file of that value.
-// An origin with a cap comes last, since only it has the first copies. One with none is preferred, since a region's way out also carries its outputs.
+// An origin with a cap comes last, since only it has the first copies. So does one that has lately sent nothing of an order.
+// Any other is preferred, since a region's way out also carries its outputs.
 // A region that has lately failed to send comes after either, since its way out may be full of what the leader does not know.
 func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value float64) (best *state.Source) {
 	var most float64
@@ -115,7 +116,7 @@ func (p *Stager) supplier(f *state.File, want state.Want, r *state.Region, value
 	}
 	if !others || !secondHand(f, r) {
 		preference := 1 / goodPace
-		if p.egress(origin) > 0 {
+		if p.egress(origin) > 0 || p.Now < r.Path(origin).ShunUntil {
 			preference = 0.01
 		}
 		consider(origin, preference)

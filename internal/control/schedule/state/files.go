@@ -97,10 +97,12 @@ func (f *File) In(r *Region) Blocks {
 	return f.Cached(r)
 }
 
-// NoteStored takes word that a region's stores have f, if one is named. It comes too late once jobs or orders count on what that lacks.
-func (s *Grid) NoteStored(f *File, region string) {
-	if region != "" && len(f.Readers)+len(f.Stakes) == 0 {
-		f.Stored = s.Region(region)
+// NoteStored takes word that a region's stores have f, or are away. It comes too late once jobs or orders count on the opposite.
+func (s *Grid) NoteStored(f *File, in spec.Input) {
+	if in.Stored != "" && len(f.Readers)+len(f.Stakes) == 0 {
+		f.Stored = s.Region(in.Stored)
+	} else if in.StoresAway && len(f.Readers) == 0 {
+		f.Stored = nil
 	}
 }
 

@@ -220,7 +220,7 @@ func (s *Grid) Feedable(j *Job, r *Region) bool {
 }
 
 // A factory's steady pilots may never start. A job counts on them for its own length, and at least supplyLeases.
-// One that cannot save leaves other machines idle for only pendingLeases, since it can be raced once they come.
+// It leaves other machines idle for only pendingLeases. After that a reclaim costs it one save, or if it cannot save, it is raced once they come.
 const (
 	supplyLeases  = 60
 	pendingLeases = 20
@@ -233,7 +233,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 
 // AwaitsSteady reports whether such a machine is likely enough for j to wait beside idle reclaimable ones.
 func AwaitsSteady(s *Grid, j *Job) bool {
-	return fitsSteady(s, j, nil, j.Saves)
+	return fitsSteady(s, j, nil, false)
 }
 
 func fitsSteady(s *Grid, j *Job, r *Region, patient bool) bool {

@@ -1,0 +1,13 @@
+# A job of long steps waited its whole length beside idle pilots
+
+**Found by** the developers, and shown by an independent model tester of the sites.
+
+**How it showed.** A job of five two-hour steps still waited after 120 leases for a factory's steady pilots, which stayed pending.
+
+**Cause.** The wait was cut to 20 leases only for jobs that cannot save at all.
+
+**Fix.** Both waits have the same bound. While any running steady machine fits the job, it still waits for that.
+
+**Test.** `TestAJobOfLongStepsWaitsNoLongerForPendingSteadyPilots`. An older test that demanded the long wait now demands 20 leases.
+
+**Cost.** Such a job may run on a reclaimable machine sooner, where a reclaim costs it one long step.
