@@ -93,9 +93,9 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 	// Any output may have to be parked on the caches.
 	binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id, Stock: stock})
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
-		earlier := piece.Earlier
-		if job.WasOfferedRevoked(b.directory.GetRevoked()) { // a handout's saves may hold it
-			earlier = slices.DeleteFunc(slices.Clone(earlier), (*queue.Run).Handout)
+		earlier, err := b.resumable(piece)
+		if err != nil {
+			return nil, err
 		}
 		binding.Resume = b.resumes(id, earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
@@ -201,6 +201,17 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 	}
 	b.inputs[id] = in
 	return in, nil
+}
+
+// resumable leaves out of a piece's attempts the handouts whose saves may hold reused work that is no longer trusted.
+func (b *Builder) resumable(p *queue.Piece) ([]*queue.Run, error) {
+	if !slices.ContainsFunc(p.Earlier, (*queue.Run).Handout) {
+		return p.Earlier, nil
+	}
+	if distrusted, err := b.distrusted(); err != nil || !p.Job.WasOfferedRevoked(distrusted) {
+		return p.Earlier, err
+	}
+	return slices.DeleteFunc(slices.Clone(p.Earlier), (*queue.Run).Handout), nil
 }
 
 // resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.

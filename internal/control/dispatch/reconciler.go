@@ -43,6 +43,8 @@ type reconciler struct {
 	relays    map[string]*relay        // by session
 	contact   map[string]*contact      // by region
 
+	distrusted *[]string // as of the directory; nil until an adoption needs them
+
 	blank *api.SyncResponse // is used again until one has news
 	fetch fetcher
 
@@ -214,7 +216,7 @@ func (r *reconciler) deliver() {
 }
 
 func (r *reconciler) redirect(dir *api.Directory) {
-	r.dir, r.settings = dir, dir.GetLayout().GetSettings()
+	r.dir, r.settings, r.distrusted = dir, dir.GetLayout().GetSettings(), nil
 	r.sites.drain()
 	r.check(r.sched.Configure(r.scheduleConfig()))
 }

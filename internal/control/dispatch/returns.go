@@ -7,6 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/control/stock"
 	"example.org/tess/internal/platform/auth"
@@ -208,12 +209,21 @@ func (r returns) overtake(handout *api.Report) {
 func (r returns) adoption(s *api.Sighting) *queue.Op {
 	if id := attemptID(s.GetReport().GetId()); id.Handout != 0 {
 		if j := r.job(id.JobID); j != nil && cmp.Or(s.GetPilot().GetOnlyUser(), j.Task.Info.GetUser()) == j.Task.Info.GetUser() {
-			op := stock.Adoption(r.dir, s, j)
+			op := stock.Adoption(r.dir, r.distrustedTokens(), s, j)
 			op.Adopt.Begun = r.Known(queue.Mended)
 			return op
 		}
 	}
 	return &queue.Op{}
+}
+
+func (r returns) distrustedTokens() []string {
+	if r.distrusted == nil {
+		tokens, err := registry.Distrusted(r.db, r.dir)
+		r.check(err)
+		r.distrusted = &tokens
+	}
+	return *r.distrusted
 }
 
 // adoptFrom logs the handouts that p mentions and the leader has not heard of, as when its relays have lost their ledgers.

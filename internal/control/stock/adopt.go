@@ -27,7 +27,8 @@ func OnlyUser(session *api.Claims, req *api.SyncRequest) string {
 }
 
 // Adoption is what a leader logs for a handout that is not live in the log. Any receipts in its report must have been checked.
-func Adoption(d *api.Directory, s *api.Sighting, j *queue.Job) *queue.Op {
+// The work of the distrusted tokens must not be reused.
+func Adoption(d *api.Directory, distrusted []string, s *api.Sighting, j *queue.Job) *queue.Op {
 	r, p := s.GetReport(), s.GetPilot()
 	taken := j.Needs.Takes()
 	adopt := &queue.Adopt{
@@ -39,7 +40,7 @@ func Adoption(d *api.Directory, s *api.Sighting, j *queue.Job) *queue.Op {
 		Report: r, Refusal: Refusal(d, s, j.Task.Info.GetUser()),
 	}
 	// Its ticket may be from before the revocation.
-	if adopt.GetRefusal() == "" && j.WasOfferedRevoked(d.GetRevoked()) && (!Reported(r) || len(r.GetUsage().GetReused()) > 0) {
+	if adopt.GetRefusal() == "" && j.WasOfferedRevoked(distrusted) && (!Reported(r) || len(r.GetUsage().GetReused()) > 0) {
 		adopt.Refusal = "it was offered work to reuse from a site whose token has been revoked"
 	}
 	if r.GetParked() != nil {

@@ -16,7 +16,7 @@ func TestAHandoutThatMayHaveReusedARevokedSitesWorkIsRefused(t *testing.T) {
 		{Outcome: api.Outcome_OUTCOME_SUCCEEDED}:                                               false,
 	} {
 		for _, revoked := range []string{"faulty", "another"} {
-			op := stock.Adoption(&api.Directory{Revoked: []string{revoked}}, &api.Sighting{Report: report}, j)
+			op := stock.Adoption(nil, []string{revoked}, &api.Sighting{Report: report}, j)
 			if why := op.GetAdopt().GetRefusal(); (why != "") != (refused && revoked == "faulty") {
 				t.Errorf("with %s revoked, the refusal of %v is %q", revoked, report, why)
 			}

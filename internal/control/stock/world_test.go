@@ -209,7 +209,7 @@ func (w *world) hear(s *api.Sighting) api.ReturnResponse_Verdict {
 	j := w.job(id.GetTask(), id.GetJob())
 	switch why := stock.Refusal(w.dir, s, j.Task.Info.GetUser()); {
 	case !w.live(id) && id.GetHandout() != 0:
-		w.logOp(id, stock.Adoption(w.dir, s, j))
+		w.logOp(id, stock.Adoption(w.dir, w.dir.GetRevoked(), s, j))
 	case !w.live(id):
 	case why != "":
 		w.logOp(id, &queue.Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_STOPPED, Reason: why}})
