@@ -23,6 +23,9 @@ const (
 // DeliverPath is a store's route for a DeliveryOrder, which comes with its length before it. The answer is a DeliveryResult.
 const DeliverPath = "/v1/deliver"
 
+// TopMark is the file at the top of a destination that is a folder, by which stores tell that from an empty mount point.
+const TopMark = ".tess-destination"
+
 const maxTransfers = 256
 
 // Destination returns the one of that name, or nil.
@@ -107,6 +110,8 @@ func (d *DeliveryStatus) Describe(task uint64) string {
 		return fmt.Sprintf("delivery to %s has stopped after %s: %s; `tess export %d %[1]s` goes on, or with --cancel gives it up", d.GetTo(), jobs, d.GetReason(), task)
 	case d.GetReason() != "":
 		return fmt.Sprintf("delivery to %s is delayed after %s: %s", d.GetTo(), jobs, d.GetReason())
+	case d.GetState() == DeliveryDone && d.GetRemoved() > 0:
+		return fmt.Sprintf("%s delivered to %s, which lacks %d whose outputs had been removed", jobs, d.GetTo(), d.GetRemoved())
 	case d.GetState() == DeliveryDone:
 		return fmt.Sprintf("%s delivered to %s", jobs, d.GetTo())
 	}

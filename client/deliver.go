@@ -15,9 +15,13 @@ var ErrUndelivered = errors.New("not delivered")
 
 func undelivered(s *api.TaskStatus, deliveries ...*api.DeliveryStatus) error {
 	for _, d := range deliveries {
-		if d.GetState() == api.DeliveryStopped {
-			return fmt.Errorf("task %d is %w: %s", s.GetTask(), ErrUndelivered, d.Describe(cmp.Or(s.GetRetryOf(), s.GetTask())))
+		kind := ErrUndelivered
+		if d.GetState() == api.DeliveryDone && d.GetRemoved() > 0 {
+			kind = ErrIncomplete
+		} else if d.GetState() != api.DeliveryStopped {
+			continue
 		}
+		return fmt.Errorf("task %d is %w: %s", s.GetTask(), kind, d.Describe(cmp.Or(s.GetRetryOf(), s.GetTask())))
 	}
 	return nil
 }

@@ -152,6 +152,9 @@ func TestDelivery(t *testing.T) {
 		ann.Write(ann.disk, "user/ann/taken/1/n", []byte("9\n"))
 		ann.Write(ann.disk, "user/ann/taken/2/n", []byte("2\n"))
 		task := ann.submit("echo {job} >n", "--count", "3", "--deliver", "disk:taken", "--keep", "1s")
+		ann.says(1, "stopped after 0 jobs: the folder already holds", "wait", task)
+		ann.Write(ann.disk, "user/ann/taken/.tess-task", must(os.ReadFile(ann.fetch(task)+"/.tess-task"))) // as if the files had come since the claim
+		ann.says(1, "a different file", "export", task, "disk:taken")
 		ann.says(1, `stopped after 2 jobs: a different file is at "user/ann/taken/1/n"`, "wait", task)
 		ann.says(0, "has stopped", "status", task)
 		ann.says(1, "has not all been delivered", "rm", task)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -31,10 +32,16 @@ func (f *flow) claim() error {
 		return err
 	}
 	to, do := order.GetDestination(), func(store string) error {
-		_, err := f.p.send(f.ctx, store, order, nil)
+		result, err := f.p.ask(f.ctx, store, order, nil)
+		if result.GetHitch().GetUnmarked() {
+			doubt := f.p.markTop(f.ctx, order.GetDestination(), store)
+			if result, err = f.p.ask(f.ctx, store, order, nil); result.GetHitch().GetUnmarked() { // another flow may have had it marked
+				return cmp.Or(doubt, err)
+			}
+		}
 		return err
 	}
-	order.Claim = true
+	order.Claim, order.TopMarked = true, true
 	tried, err := f.p.inTurn(f.ctx, to, nil, do)
 	if order.Claim = false; err == nil && f.GetDropCopies() && len(to.GetStores()) != 1 {
 		_, err = f.p.inTurn(f.ctx, to, tried[len(tried)-1:], do)
@@ -42,30 +49,34 @@ func (f *flow) claim() error {
 	return err
 }
 
-// finish has the manifest written that `tess get` would write for the owner.
-func (f *flow) finish(owner *api.Claims, retries int) error {
+// finish has the manifest written that `tess get` would write for the owner. It returns at most how many removed jobs the folder lacks.
+func (f *flow) finish(owner *api.Claims, retries int) (lacks uint32, _ error) {
 	order, err := f.order()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	spool, err := os.CreateTemp(f.p.Front.Node.Dir, "manifest-")
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer spool.Close()
 	if err := cmp.Or(os.Remove(spool.Name()), f.writeManifest(auth.WithCaller(f.ctx, owner), order.GetDestination(), spool, retries)); err != nil {
-		return err
+		return 0, err
 	}
 	size, err := spool.Seek(0, io.SeekCurrent)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	order.ManifestOf, order.Retried = f.GetTask(), retries > 0
+	lacks = math.MaxUint32
 	_, err = f.p.inTurn(f.ctx, order.GetDestination(), nil, func(store string) error {
-		_, err := f.p.send(f.ctx, store, order, io.NewSectionReader(spool, 0, size))
+		result, err := f.p.ask(f.ctx, store, order, io.NewSectionReader(spool, 0, size))
+		if err == nil && result.Removed != nil {
+			lacks = result.GetRemoved()
+		}
 		return err
 	})
-	return err
+	return lacks, err
 }
 
 func (f *flow) writeManifest(ctx context.Context, to *api.Destination, w io.Writer, retries int) error {
@@ -139,7 +150,7 @@ func (f *flow) describe(ctx context.Context, to *api.Destination, jobs []*api.Jo
 	for store, all := range byStore {
 		for loads := range slices.Chunk(all, orderObjects) {
 			group.Go(func() error {
-				consigned, err := f.p.send(ctx, store, &api.DeliveryOrder{Consignments: consignments(loads)}, nil)
+				consigned, err := f.p.send(ctx, store, &api.DeliveryOrder{Consignments: consignments(loads)})
 				mu.Lock()
 				defer mu.Unlock()
 				for i := 0; i < len(loads) && err == nil; i++ {

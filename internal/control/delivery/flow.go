@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/results"
 )
@@ -136,7 +137,11 @@ func (f *flow) read(r pebble.Reader) error {
 		f.alone(func() error { return nil }, func() { f.advance.Close = true })
 	case f.ended:
 		owner := &api.Claims{Role: api.Role_ROLE_USER, Name: f.user, Groups: chain[0].Info.GetGroups()}
-		f.alone(func() error { return f.finish(owner, len(s.GetRetries())) }, func() { f.advance.Close = true })
+		removed, lacks := all[i].GetRemoved(), uint32(0)
+		f.alone(func() (err error) {
+			lacks, err = f.finish(owner, len(s.GetRetries()))
+			return err
+		}, func() { f.advance.Close, f.advance.Found = true, removed-min(removed, lacks) })
 	}
 	return nil
 }
@@ -173,6 +178,12 @@ func (f *flow) take(chain queue.Chain, wanted int) error {
 		job, err := v.Job(number)
 		if err != nil {
 			return false, err
+		}
+		if job.History.GetRemoved() && !job.Plan.GetIntermediate() {
+			if !f.p.Front.Known(queue.Mended) {
+				return false, frontend.ErrUpgrading
+			}
+			f.advance.Removed++
 		}
 		f.taken[number], f.cursor, wanted = true, number+1, wanted-1
 		if stored := job.Output(); stored == nil || job.Plan.GetIntermediate() {

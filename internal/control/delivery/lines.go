@@ -145,7 +145,7 @@ func (p *planner) serve(q *line) bool {
 		order, err := f.order()
 		if err == nil {
 			order.Consignments = consignments(loads)
-			consigned, err = p.send(f.ctx, q.store, order, nil)
+			consigned, err = p.send(f.ctx, q.store, order)
 		}
 		return func() {
 			q.busy--

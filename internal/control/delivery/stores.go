@@ -136,8 +136,14 @@ func consignments(loads []*load) (all []*api.Consignment) {
 	return all
 }
 
-// send gives a store an order, and perhaps a manifest. The store's heartbeats tell a long copy from a dead store, so orders need no lease.
-func (svc *Service) send(ctx context.Context, store string, order *api.DeliveryOrder, manifest *io.SectionReader) ([]*api.Consigned, error) {
+// send is ask for an order of consignments.
+func (svc *Service) send(ctx context.Context, store string, order *api.DeliveryOrder) ([]*api.Consigned, error) {
+	result, err := svc.ask(ctx, store, order, nil)
+	return result.GetConsigned(), err
+}
+
+// ask gives a store an order, and perhaps a manifest. The store's heartbeats tell a long copy from a dead store, so orders need no lease.
+func (svc *Service) ask(ctx context.Context, store string, order *api.DeliveryOrder, manifest *io.SectionReader) (*api.DeliveryResult, error) {
 	var head bytes.Buffer
 	if _, err := protodelim.MarshalTo(&head, order); err != nil {
 		return nil, err
@@ -159,7 +165,7 @@ func (svc *Service) send(ctx context.Context, store string, order *api.DeliveryO
 	if err = cmp.Or(err, proto.Unmarshal(text, result), failure(store, result.GetHitch())); err == nil && len(result.GetConsigned()) != len(order.GetConsignments()) {
 		err = fmt.Errorf("%s answers for %d objects of %d", store, len(result.GetConsigned()), len(order.GetConsignments()))
 	}
-	return result.GetConsigned(), err
+	return result, err
 }
 
 func failure(store string, h *api.Hitch) error {

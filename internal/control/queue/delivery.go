@@ -145,7 +145,8 @@ func (all *Statuses) addDeliveries(s *api.TaskStatus, p *Progress) error {
 	}
 	deliveries, err := Deliveries(all.r, s.GetTask())
 	for _, d := range deliveries {
-		status := &api.DeliveryStatus{To: d.To(), Delivered: d.GetJobs(), Bytes: d.GetBytes(), Reason: d.GetStopped(), DropsCopies: d.GetDropCopies()}
+		removed := min(d.GetRemoved(), d.GetJobs())
+		status := &api.DeliveryStatus{To: d.To(), Delivered: d.GetJobs() - removed, Removed: removed, Bytes: d.GetBytes(), Reason: d.GetStopped(), DropsCopies: d.GetDropCopies()}
 		switch {
 		case d.GetStopped() != "":
 			status.State = api.DeliveryStopped
@@ -299,7 +300,9 @@ func (s delivering) advance(c *Delivered) {
 			}
 		}
 		d.Bytes, d.Claimed = d.GetBytes()+a.GetBytes(), d.GetClaimed() || a.GetClaimed()
+		d.Removed += a.GetRemoved()
 		if a.GetClose() && int(a.GetRetries()) == len(chain)-1 {
+			d.Removed -= min(a.GetFound(), d.GetRemoved())
 			d.Closed, d.Stopped = true, clip(a.GetStopped())
 			s.Delete(d.openKey())
 			expiring(s).restart(d.GetTask())

@@ -126,19 +126,28 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 	if err := protodelim.UnmarshalFrom(body, t.order); err != nil {
 		return nil, err
 	}
-	consigned, err := t.run(r.Context(), body)
-	if t.markSeen && (hitch(err).GetLasting() || slices.ContainsFunc(consigned, func(c *api.Consigned) bool { return c.GetHitch().GetLasting() })) {
-		err = cmp.Or(t.checkMark(r.Context()), err) // a maintenance page differs from every file
+	if t.order.GetSurvey() != nil {
+		view, err := c.survey(r.Context(), t.order)
+		return proto.Marshal(&api.DeliveryResult{Top: view, Hitch: hitch(err)})
 	}
-	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err)})
+	consigned, err := t.run(r.Context(), body)
+	if t.markSeen { // a disk may have been unmounted meanwhile, and a maintenance page differs from every file
+		err = cmp.Or(t.checkMark(r.Context()), err)
+	}
+	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed})
 }
 
 func hitch(err error) *api.Hitch {
 	if err == nil {
 		return nil
 	}
-	return &api.Hitch{Reason: strings.ToValidUTF8(err.Error(), "?"), Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName)}
+	return &api.Hitch{
+		Reason: strings.ToValidUTF8(err.Error(), "?"), Unmarked: errors.Is(err, errUnmarked),
+		Lasting: errors.Is(err, destination.ErrTaken) || errors.Is(err, destination.ErrName) || errors.Is(err, errForeign),
+	}
 }
+
+var errForeign = errors.New("is not from this task: move it, or choose another folder")
 
 // A trip is the carrying out of one order.
 type trip struct {
@@ -147,6 +156,7 @@ type trip struct {
 	folder   *destination.Folder // nil if objects are only described
 	moved    func()
 	markSeen bool
+	removed  *uint32 // as in api.DeliveryResult
 }
 
 func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error) {
@@ -188,9 +198,12 @@ func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error
 // checkMark keeps a task out of another's folder. The mark is made once, so it also shows that this store sees the same storage as the others.
 func (t *trip) checkMark(ctx context.Context) (err error) {
 	mark := destination.Small(results.MarkName, []byte(t.order.GetOwner()))
-	if !t.order.GetClaim() {
-		err = t.folder.Check(ctx, mark.File)
-	} else if err = t.folder.Put(ctx, mark, false); err == nil {
+	if err = t.folder.Check(ctx, mark.File); errors.Is(err, fs.ErrNotExist) && t.order.GetClaim() {
+		if err = t.checkFree(ctx); err == nil {
+			err = t.folder.Put(ctx, mark, false)
+		}
+	}
+	if err == nil && t.order.GetClaim() {
 		err = t.folder.Flush(mark.Name)
 	}
 	switch {
@@ -202,6 +215,26 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 		return fmt.Errorf("the folder's %s is not seen from here, as if it had been removed or its disk were not mounted", mark.Name)
 	}
 	return err
+}
+
+// checkFree refuses to begin a folder under an empty mount point, or one with files that would pass for the task's.
+func (t *trip) checkFree(ctx context.Context) error {
+	if top := t.order.GetDestination().GetUrl(); t.order.GetTopMarked() && path.IsAbs(top) {
+		if err := t.checkTop(top); err != nil {
+			return err
+		}
+	}
+	found, err := t.folder.Find(ctx, func(entry string) bool { return results.Owns(entry) && !strings.HasPrefix(entry, ".") })
+	if found == "" {
+		return err
+	}
+	mark, _, err := t.folder.Read(ctx, results.MarkName, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("the folder already holds %q, which is never overwritten and %w", found, errForeign)
+	} else if err != nil {
+		return err
+	}
+	return mark.Close() // it has been claimed meanwhile
 }
 
 // isAnothers reports whether the folder has some task's mark, or is no folder.

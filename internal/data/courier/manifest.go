@@ -2,9 +2,11 @@ package courier
 
 import (
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 
 	"github.com/zeebo/blake3"
@@ -40,7 +42,23 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 		File: parcel.File{Name: results.ManifestName, Size: size, Hash: parcel.Hash(hasher.Sum(nil))},
 		Open: func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(spool, 0, size)), nil },
 	}
+	removed := map[uint32]bool{}
+	if err := results.EachJob(io.NewSectionReader(spool, 0, size), func(job results.Job) error {
+		if t.moved(); job.Removed() {
+			removed[job.Job] = true
+		}
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	t.removed = new(uint32(len(removed)))
 	if err = t.folder.Put(ctx, file, false); errors.Is(err, destination.ErrTaken) {
+		if stands, lacks, err := t.stillStands(ctx, jobs, removed); err != nil {
+			return err
+		} else if stands {
+			*t.removed = uint32(lacks)
+			return t.folder.Tidy(ctx)
+		}
 		err = t.folder.Replace(ctx, file, func() error { return t.checkOlder(ctx, jobs) })
 	}
 	if err != nil {
@@ -57,14 +75,50 @@ func (t *trip) putManifest(ctx context.Context, text io.Reader) error {
 
 // checkOlder refuses unless the manifest in the folder is the task's own, from before it had so many committed jobs.
 func (t *trip) checkOlder(ctx context.Context, jobs int) error {
-	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
-	if err != nil {
-		return err
-	}
-	defer text.Close()
-	had, err := results.CountCommitted(text, t.order.GetManifestOf())
-	if err == nil && (had < 0 || had > jobs || had == jobs && !t.order.GetRetried()) {
+	had, err := t.countCommitted(ctx)
+	if err == nil && (had < 0 || had > jobs || had == jobs && !t.order.GetRetried() && *t.removed == 0) {
 		return fmt.Errorf("a different %s is there, and %w", results.ManifestName, destination.ErrTaken)
 	}
 	return err
+}
+
+// stillStands reports whether the folder's manifest is the task's own from before some jobs' outputs were removed from the grid, and their
+// files are still as it lists them. It then says more than a new one could. lacks counts the removed jobs that it does not list either.
+func (t *trip) stillStands(ctx context.Context, jobs int, removed map[uint32]bool) (stands bool, lacks int, err error) {
+	if had, err := t.countCommitted(ctx); had != jobs || err != nil {
+		return false, 0, err
+	}
+	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
+	if err != nil {
+		return false, 0, err
+	}
+	defer text.Close()
+	lacks = len(removed)
+	var files []parcel.File
+	err = results.EachJob(text, func(job results.Job) error {
+		if removed[job.Job] && !job.Removed() {
+			lacks--
+			for _, f := range job.Files {
+				hash, _ := hex.DecodeString(f.BLAKE3) // a bad one fits no file
+				files = append(files, parcel.File{Name: results.JobFolder(job.Job) + "/" + f.Name, Size: f.Size, Hash: parcel.HashFrom(hash)})
+			}
+		}
+		return nil
+	})
+	for i := 0; i < len(files) && err == nil; i++ {
+		err = t.folder.Check(ctx, files[i])
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, destination.ErrTaken) {
+		return false, 0, nil
+	}
+	return err == nil && 0 <= lacks && lacks < len(removed), lacks, err
+}
+
+func (t *trip) countCommitted(ctx context.Context) (int, error) {
+	text, _, err := t.folder.Read(ctx, results.ManifestName, 0)
+	if err != nil {
+		return 0, err
+	}
+	defer text.Close()
+	return results.CountCommitted(text, t.order.GetManifestOf())
 }

@@ -44,6 +44,8 @@ type backend interface {
 	read(ctx context.Context, name string, offset int64, fresh bool) (io.ReadCloser, int64, error)
 	// write fails with fs.ErrExist if the name is taken.
 	write(ctx context.Context, w write) error
+	// list names a folder's entries, with a slash after each that is a folder.
+	list(ctx context.Context, folder string) ([]string, error)
 	// flush makes the entries of some folders last.
 	flush(folders []string) error
 	// tidy removes what unfinished writes have left in a folder. Any that is under way then fails.

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -135,6 +136,12 @@ func together(t *testing.T, f *Folder) {
 		check(t, f.PutAll(ctx, "20", files, false, 2))
 	}
 	holds(t, f, "20/a b/é.root", noise(1, 2*smallFile))
+	for _, name := range []string{"20", "19"} {
+		found, err := f.Find(ctx, func(entry string) bool { return entry == name })
+		if check(t, err); slices.ContainsFunc(files, func(f File) bool { return f.Name == found }) != (name == "20") {
+			t.Errorf("%q is found in %s", found, name)
+		}
+	}
 	late := Small("21/a", []byte("ours"))
 	open := late.Open
 	late.Open = func() (io.ReadCloser, error) {
@@ -266,6 +273,16 @@ func TestRealXRootD(t *testing.T) {
 	t.Parallel()
 	server := remotetest.XRootD(t, "")
 	conforms(t, folderAt(t, server.Destination), false)
+	noParts(t, server.Data)
+}
+
+func TestRealXRootDIsTidiedThroughADoubleSlash(t *testing.T) {
+	t.Parallel()
+	server := remotetest.XRootD(t, "")
+	server.Url += "//"
+	f := folderAt(t, server.Destination)
+	together(t, f)
+	check(t, f.Tidy(t.Context()))
 	noParts(t, server.Data)
 }
 

@@ -2,7 +2,6 @@ package destination
 
 import (
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"hash"
@@ -213,18 +212,12 @@ func (d *webDAV) removeAll(ctx context.Context, name string) error {
 	if err := d.remove(ctx, name); status(err) == 0 { // XRootD deletes only an empty folder
 		return err
 	}
-	found, err := d.call(ctx, request{method: "PROPFIND", url: d.url(name), header: http.Header{"Depth": {"1"}}})
+	entries, err := d.list(ctx, name)
 	if err != nil {
 		return unlessGone(err)
 	}
-	var listing struct {
-		Links []string `xml:"response>href"`
-	}
-	if err := xml.Unmarshal(found.text, &listing); err != nil {
-		return fmt.Errorf("read the listing of %q: %w", name, err)
-	}
-	for _, link := range listing.Links { // which it does not escape
-		if child, ok := strings.CutPrefix(path.Clean(link), d.url(name).Path+"/"); ok && d.checkName(child) == nil {
+	for _, entry := range entries {
+		if child := strings.TrimSuffix(entry, "/"); d.checkName(child) == nil {
 			if err := d.removeAll(ctx, name+"/"+child); err != nil {
 				return err
 			}

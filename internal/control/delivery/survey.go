@@ -1,0 +1,70 @@
+package delivery
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"sync"
+
+	"example.org/tess/api"
+)
+
+// markTop has a store mark the top of a destination at which it has seen no mark, unless that may be an empty mount point.
+func (svc *Service) markTop(ctx context.Context, to *api.Destination, store string) error {
+	probe := rand.Text()
+	var others []string
+	for _, n := range svc.liveStores() {
+		if n.GetName() != store {
+			others = append(others, n.GetName())
+		}
+	}
+	return survey(to, store, others, func(store string, step api.Survey_Step) (*api.TopView, error) {
+		result, err := svc.ask(ctx, store, &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: step, Probe: probe}}, nil)
+		return result.GetTop(), err
+	})
+}
+
+// survey makes the mark only if no store has ever seen one, and most of those that have a folder at that path see this store's.
+// A store that may not use the destination may well have some other folder there, so it counts only against one that is empty.
+func survey(to *api.Destination, store string, others []string, ask func(store string, step api.Survey_Step) (*api.TopView, error)) error {
+	doubt := func(why string) error {
+		return fmt.Errorf("%s: %s %s, as if its disk were not mounted: mount it, or if it is the right folder, make the file %s in it", store, to.GetUrl(), why, api.TopMark)
+	}
+	const lost = "lacks the mark that it has had"
+	own, err := ask(store, api.Survey_STEP_LOOK)
+	if err != nil {
+		return err
+	} else if own.GetWasMarked() {
+		return doubt(lost)
+	}
+	views := make([]*api.TopView, len(others))
+	look := func() {
+		var all sync.WaitGroup
+		for i, other := range others {
+			all.Go(func() { views[i], _ = ask(other, api.Survey_STEP_LOOK) }) // one that has no such folder has no say
+		}
+		all.Wait()
+	}
+	if look(); len(only(views, (*api.TopView).GetWasMarked)) > 0 {
+		return doubt(lost)
+	} else if _, err := ask(store, api.Survey_STEP_PUT); err != nil {
+		return doubt(fmt.Sprintf("cannot be marked (%v)", err))
+	}
+	look()
+	agree, differ := 1, []string(nil)
+	for i, view := range views {
+		if view.GetProbed() {
+			agree++
+		} else if view != nil && (to.ReachedBy(others[i]) || !own.GetUsed()) {
+			differ = append(differ, others[i])
+		}
+	}
+	if agree <= len(differ) {
+		_, _ = ask(store, api.Survey_STEP_DISCARD) // one that is left does no harm
+		return doubt("is another folder than for " + strings.Join(differ, ", "))
+	}
+	_, err = ask(store, api.Survey_STEP_CONFIRM)
+	look() // so that all remember it
+	return err
+}
