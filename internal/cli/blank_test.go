@@ -65,7 +65,9 @@ func TestASettingOfTheGridThatCouldDeleteMustBeClear(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for settings, refusal := range map[string]string{
 		"{keep_outputs: 6M}": "months or minutes", "{copies: }": "line 2: copies is empty",
-		"{keep_outputs: 180d, copies: 3}": "", "{}": "", "": "",
+		"{}\ngroups: [{name: g, quota: }]": "quota is empty", "{}\nbudgets: [{name: b, sites: [s], per_hour: }]": "per_hour is empty",
+		"{}\ngroups:\nbudgets: [{name: b, sites: [s], per_hour: 0}]": "",
+		"{keep_outputs: 180d, copies: 3}":                            "", "{}": "", "": "",
 	} {
 		if err := os.WriteFile("grid.yaml", []byte("regions: [{name: r, sites: [s]}]\nsettings: "+settings), 0o600); err != nil {
 			t.Fatal(err)

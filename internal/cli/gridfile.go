@@ -105,7 +105,7 @@ func readGridFile(path string) (*gridFile, error) {
 		return nil, err
 	}
 	var file gridFile
-	if err := cmp.Or(textfile.DecodeYAML(text, &file), checkSettingsFilled(text)); err != nil {
+	if err := cmp.Or(textfile.DecodeYAML(text, &file), checkLimitsFilled(text)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if file.Version > gridFileVersion {
@@ -117,15 +117,17 @@ func readGridFile(path string) (*gridFile, error) {
 	return &file, file.check()
 }
 
-// checkSettingsFilled refuses a blank setting. It would return to its default, and with copies the stores would delete some.
-func checkSettingsFilled(text []byte) error {
+// checkLimitsFilled refuses a blank setting, quota or budget. It would return to its default, which lifts a limit or deletes copies.
+func checkLimitsFilled(text []byte) error {
 	var file struct {
-		Settings map[string]yaml.Node `yaml:"settings"`
+		Settings        map[string]yaml.Node
+		Groups, Budgets []map[string]yaml.Node
 	}
-	if err := yaml.Unmarshal(text, &file); err != nil {
-		return err
+	err := yaml.Unmarshal(text, &file)
+	for _, entry := range append(slices.Concat(file.Groups, file.Budgets), file.Settings) {
+		err = cmp.Or(err, checkFilled(entry))
 	}
-	return checkFilled(file.Settings)
+	return err
 }
 
 // check finds what a layout would no longer show.
