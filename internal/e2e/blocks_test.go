@@ -73,14 +73,17 @@ func TestOverlappingColumnsLeaveTheOriginOnce(t *testing.T) {
 			}
 		}
 	}
-	expect := func(what, metric string, nodes ...string) {
-		t.Helper()
-		var got, want int64
+	count := func(metric string, nodes ...string) (got int64) {
 		for _, node := range nodes {
 			for _, found := range regexp.MustCompile(`(?m)^tess_`+metric+`_bytes_total\S* (\S+)`).FindAllStringSubmatch(get(t, g, node, "/metrics"), -1) {
 				got += int64(must(strconv.ParseFloat(found[1], 64)))
 			}
 		}
+		return got
+	}
+	expect := func(what, metric string, nodes ...string) {
+		t.Helper()
+		got, want := count(metric, nodes...), int64(0)
 		for _, size := range blocks {
 			want += size
 		}
@@ -108,6 +111,16 @@ func TestOverlappingColumnsLeaveTheOriginOnce(t *testing.T) {
 	depose()
 	submit("a,e,h")()
 	expect("with a new leader, the origin has sent", "origin_sent", origin)
+	g.Eventually("the new leader has heard both caches", func() bool {
+		regions := must(g.Admin.Overview.Grid(t.Context(), new(api.GridRequest))).GetRegions()
+		return len(regions) > 0 && len(regions[0].GetCaches()) == 2
+	})
+	sent, staged := count("origin_sent", origin), count("cache_staged", "r0-cache-0", "r0-cache-1")
+	submit("c")()
+	expect("for one more column, the origin has sent", "origin_sent", origin)
+	if sent, staged = count("origin_sent", origin)-sent, count("cache_staged", "r0-cache-0", "r0-cache-1")-staged; sent == 0 || staged != sent {
+		t.Errorf("the new leader had %d bytes staged, of %d", staged, sent)
+	}
 
 	g.Kill(origin)
 	leave(pilots[0])

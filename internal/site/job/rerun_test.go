@@ -136,6 +136,20 @@ while [ $n -lt 200 ]; do n=$((n+1)); [ -z "$asked" ] || { asked=; echo $n >new; 
 	m.run(b).gives(map[string]string{"out": "200\n"})
 }
 
+func TestAProgramThatStartsAgainAfterEachSaveHasItsStartTimed(t *testing.T) {
+	m := newMachine(t, longStopsCount)
+	b := savingLive(`n=$(cat ckpt/n || echo 0); [ $n != 3 ] || { echo $n >out; exit; }
+trap 'echo $((n+1)) >new; mv new ckpt/n' USR1; while :; do sleep 600 & wait; done`)
+	b.Program.SaveEveryS = 2
+	// However early a save is asked for, the program has long been stopped when it is stored.
+	m.onSave = func(context.Context) error { time.Sleep(2*time.Second + 2*pace.LongStop); return nil }
+	a := m.runner.NewAttempt(b, Options{})
+	m.finish(a).gives(map[string]string{"out": "3\n"})
+	if a.pace.Barren <= pace.BarrenRuns && a.pace.Startup == 0 { // on a busy machine, a late answer may have timed it first
+		t.Errorf("after %d restarts its start has not been timed", a.pace.Barren)
+	}
+}
+
 // Until it has read its state, a program may answer with a wrong one, or end.
 func TestNothingIsKeptOfARunThatTimesTheStart(t *testing.T) {
 	for name, answer := range map[string]string{"unready": `echo 100 >new; mv new ckpt/n`, "ending": `echo 100 >out; exit`} {
