@@ -38,6 +38,5 @@ Comparing the 947 branches of a public NanoAOD `Events` with itself took 0.34 s.
 
 ## What it misses
 
-- A copy under another name, of a histogram, or inside an archive or another format.
-- A tree in which some columns are copied and others of the input's are worked out for the range, or that has some of the input's columns beside new ones.
+- A copy inside an archive or another format. Renamed and partial copies, and histograms, were missed until [a later fix](bugs/3309-weights-counted-for-each-range.md).
 - Ranges that a pilot of 0.6.0 ran or saved, and `--slices`, where tess does not know what a file is.

@@ -3,10 +3,12 @@ package rootfile
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -23,16 +25,67 @@ const sampled = 64
 // A sample has the first numbers in each column of a tree, as far as those can be read. They are rounded, since a copy may be.
 type sample map[string][]float32
 
-// isCopyOf reports whether a tree that has the name and the count of another is taken for a copy of it.
-func (s sample) isCopyOf(original sample) bool {
-	same := func(a, b float32) bool { return cmp.Compare(a, b) == 0 } // NaN stands for NaN
-	for name, values := range s {
-		if both := min(len(values), len(original[name])); !slices.EqualFunc(values[:both], original[name][:both], same) {
-			return false
+// Only its name tells a sum from a number that every range may repeat, such as a run's or a cross-section.
+var (
+	namesWeights = regexp.MustCompile(`(?i)sum|weight|^sow`)
+	namesCount   = regexp.MustCompile(`(?i)count|total|events|nevt|ngen|processed`)
+	namesLabel   = regexp.MustCompile(`(?i)run|lumi|xs|cross|id$|year|era$|^is|mass|energy|number|version|factor|eff`)
+)
+
+func sameNumbers(a, b []float32) bool {
+	both := min(len(a), len(b))
+	return slices.EqualFunc(a[:both], b[:both], func(x, y float32) bool { return cmp.Compare(x, y) == 0 }) // NaN stands for NaN
+}
+
+// repeats reports whether a column has the numbers of another, and those are not all 0.
+func repeats(values, original []float32) bool {
+	return len(values) > 0 && sameNumbers(values, original) && slices.ContainsFunc(original, func(v float32) bool { return v != 0 })
+}
+
+// isCopyOf reports whether an object that is like another would count that one's numbers again.
+func (t tree) isCopyOf(original tree) bool {
+	ours, theirs, renamed := t.Sample, original.Sample, t.name() != original.name()
+	if t.Summed {
+		return isCopiedSum(ours[""], theirs[""], renamed)
+	}
+	const fewMore = 2
+	if renamed && len(ours) > len(theirs)+fewMore { // rather events, each with its file's sum
+		return false
+	}
+	differs := false
+	for name, values := range ours {
+		differs = differs || !sameNumbers(values, theirs[name])
+	}
+	for name, values := range theirs {
+		// An array is passed over, since NanoAOD's hold ratios.
+		isSum := int64(len(values)) == min(original.Entries, sampled) && (namesWeights.MatchString(name) || !differs && namesCount.MatchString(name))
+		if (isSum || !renamed && !differs && !namesLabel.MatchString(name)) && repeats(ours[name], values) {
+			return true
+		}
+		for other := range ours {
+			if _, shared := theirs[other]; isSum && !shared && ours[name] == nil && repeats(ours[other], values) && slices.Max(values) != 1 {
+				return true
+			}
 		}
 	}
 	// One that has columns of its own, and lacks some of the other's, may share no more than a run's number.
-	return s.within(original) || original.within(s)
+	return !renamed && !differs && (ours.within(theirs) || theirs.within(ours))
+}
+
+// isCopiedSum compares two histograms' bins. Two ranges' own cannot both have all of the file's fullest bin,
+// so that one shows a copy in which other bins have been filled.
+func isCopiedSum(bins, original []float32, renamed bool) bool {
+	if len(original) == 0 {
+		return false
+	}
+	fullest := slices.Index(original, slices.MaxFunc(original, func(a, b float32) int { return cmp.Compare(max(a, -a), max(b, -b)) }))
+	if fullest < 0 || fullest >= len(bins) || original[fullest] == 0 {
+		return false
+	}
+	if renamed {
+		return len(bins) == len(original) && sameNumbers(bins, original) && original[fullest] != 1
+	}
+	return bins[fullest] == original[fullest]
 }
 
 // within reports whether another has each column in which s has numbers.
@@ -71,7 +124,8 @@ type File struct {
 	Fetch Fetch
 }
 
-// Copies returns the paths of the trees of original of which output holds a whole copy. A file that is not ROOT's holds none.
+// Copies returns the paths of the trees and histograms of original that output holds whole, or whose sums it does.
+// A file that is not ROOT's holds none.
 func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []string, err error) {
 	list := func(f File, wanted []tree) []tree {
 		var r reply
@@ -90,66 +144,116 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 	if len(made) == 0 {
 		return nil, err
 	}
-	suspects := slices.DeleteFunc(list(original, nil), func(t tree) bool { return !slices.ContainsFunc(made, t.like) })
+	suspects := list(original, nil)
+	made = slices.DeleteFunc(made, func(m tree) bool { // a part of one tree is no copy of another
+		namesake := func(t tree) bool { return t.name() == m.name() }
+		isRenamed := !slices.ContainsFunc(suspects, namesake)
+		return !slices.ContainsFunc(suspects, func(t tree) bool { return m.like(t) && (isRenamed || namesake(t)) })
+	})
+	suspects = slices.DeleteFunc(suspects, func(t tree) bool { return !slices.ContainsFunc(made, t.like) })
 	if len(suspects) == 0 {
 		return nil, err
 	}
 	// Where no numbers can be read, nothing speaks against a copy.
-	if withSamples := list(output, suspects); withSamples != nil {
+	if withSamples := list(output, made); withSamples != nil {
 		made = withSamples
 	}
 	if withSamples := list(original, suspects); withSamples != nil {
 		suspects = withSamples
 	}
 	for _, t := range suspects {
-		if slices.ContainsFunc(made, func(m tree) bool { return m.like(t) && m.Sample.isCopyOf(t.Sample) }) {
+		if slices.ContainsFunc(made, func(m tree) bool { return m.like(t) && m.isCopyOf(t) }) {
 			paths = append(paths, t.Path)
 		}
 	}
 	return paths, err
 }
 
-// A tree is one that has entries.
+// A tree is one that has entries, or else an object that merging adds up.
 type tree struct {
 	Path    string
 	Entries int64
+	Summed  bool     // it is a histogram or a TParameter, whose numbers are the column ""
+	Columns []string // if set, only these of a TTree are sampled
 	Sample  sample
 }
 
-// like reports whether two trees have one name, in whatever folders, and one count.
-func (t tree) like(other tree) bool {
-	name := func(path string) string { return path[strings.LastIndex(path, "/")+1:] }
-	return t.Entries == other.Entries && name(t.Path) == name(other.Path)
-}
+func (t tree) name() string { return t.Path[strings.LastIndex(t.Path, "/")+1:] }
 
-// trees lists those of a file. If any are given, it lists only those that are like one of them, and with samples.
+// like reports whether two objects are of one kind and have one count.
+func (t tree) like(other tree) bool { return t.Entries == other.Entries && t.Summed == other.Summed }
+
+var summedClass = regexp.MustCompile(`^(TH[123][DFIL]|TParameter<(int|float|double|long|Long64_t)>)$`)
+
+// trees lists those of a file. If any are given, it lists only those, and with samples.
 func trees(r io.ReaderAt, size int64, wanted []tree) (list []tree, err error) {
 	defer recoverAs(&err)
 	file, err := open(r, size)
 	if err != nil {
 		return nil, err
 	}
-	counts := func(key *riofs.Key) bool { return isTree(*key) || key.ClassName() == folderClass }
+	const mostSummed = 2000 // each of an output's is compared with each of an input's
+	summed := 0
+	counts := func(key *riofs.Key) bool {
+		return isTree(*key) || key.ClassName() == folderClass || summedClass.MatchString(key.ClassName())
+	}
 	eachObject(file, "", counts, func(path string, key *riofs.Key) {
-		t := tree{Path: path}
-		func() {
-			defer func() { _ = recover() }() // one that cannot be counted is passed over
-			t.Entries, _ = countKey(file, key, path)
-		}()
-		if t.Entries == 0 || wanted != nil && !slices.ContainsFunc(wanted, t.like) {
+		if wanted != nil {
+			if i := slices.IndexFunc(wanted, func(t tree) bool { return t.Path == path }); i >= 0 && (!wanted[i].Summed || summed < mostSummed) {
+				wanted[i].Sample = sampleOf(file, key, wanted[i].Columns)
+				list, summed = append(list, wanted[i]), summed+1
+			}
 			return
 		}
-		if wanted != nil {
-			t.Sample = sampleOf(file, key)
+		t := tree{Path: path, Summed: !isTree(*key)}
+		func() {
+			defer func() { _ = recover() }() // one that cannot be counted is passed over
+			if !t.Summed {
+				t.Entries, _ = countKey(file, key, path)
+			}
+		}()
+		if t.Entries > 0 || t.Summed {
+			list = append(list, t)
 		}
-		list = append(list, t)
 	})
 	return list, nil
 }
 
-func sampleOf(file *riofs.File, key *riofs.Key) (s sample) {
+// summedNumbers returns the first bins of a histogram, or a number that stands for a TParameter's. It may panic.
+func summedNumbers(file *riofs.File, key *riofs.Key) (numbers []float32) {
+	const mostBins, largest = 4096, 1 << 20
+	const prime = 1<<24 - 3 // a float32 holds any remainder exactly
+	if key.ObjLen() > largest {
+		return nil
+	}
+	data, _ := dataOf(file, key)
+	class, order := key.ClassName(), binary.BigEndian
+	if class == "TParameter<int>" || class == "TParameter<float>" { // which ends with its value
+		return []float32{float32(order.Uint32(data[len(data)-4:]) % prime)}
+	} else if strings.HasPrefix(class, "TParameter") {
+		return []float32{float32(order.Uint64(data[len(data)-8:]) % prime)}
+	}
+	// After its length and version come a TH1 or the like, which starts with its own length, and a TArray.
+	const head, lengthBits = 4 + 2, 1<<30 - 1
+	array := data[head+4+order.Uint32(data[head:])&lengthBits:]
+	count := min(order.Uint32(array), mostBins)
+	bins := map[byte]any{'D': make([]float64, count), 'F': make([]float32, count), 'I': make([]int32, count), 'L': make([]int64, count)}[class[3]]
+	if _, err := binary.Decode(array[4:], order, bins); err != nil {
+		return nil
+	}
+	for i := range int(count) {
+		numbers = appendNumbers(numbers, reflect.ValueOf(bins).Index(i))
+	}
+	return numbers
+}
+
+func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 	s = sample{}
 	defer func() { _ = recover() }() // it has what could be read
+	if !isTree(*key) {
+		s[""] = summedNumbers(file, key)
+		return s
+	}
 	if key.ClassName() == rntupleClass {
 		_ = s.addRNTuple(file, key) // likewise
 		return s
@@ -157,7 +261,9 @@ func sampleOf(file *riofs.File, key *riofs.Key) (s sample) {
 	object, _ := key.Object() // likewise
 	t := object.(rtree.Tree)
 	for _, branch := range t.Branches() {
-		s.addBranch(t, branch)
+		if columns == nil || slices.Contains(columns, branch.Name()) {
+			s.addBranch(t, branch)
+		}
 	}
 	for _, leaf := range t.Leaves() {
 		if count := leaf.LeafCount(); count != nil {

@@ -78,3 +78,13 @@ func BenchmarkLookingForCopies(b *testing.B) {
 		})
 	}
 }
+
+func TestACopyOfAHistogramOrAParameterIsToldFromARangesOwn(t *testing.T) {
+	var c Reader
+	sums := func(name string) File { return fileOf(read(t, "testdata/skims/sums-"+name+".root")) }
+	for name, want := range map[string][]string{"source": {"cutflow", "sumw"}, "filled-on": {"cutflow"}, "renamed": {"cutflow"}, "by-uproot": {"cutflow"}, "own": nil} {
+		if got, err := c.Copies(t.Context(), sums("source"), sums(name)); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s has copied %q, %v", name, got, err)
+		}
+	}
+}

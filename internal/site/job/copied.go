@@ -16,20 +16,28 @@ import (
 // A skim that copies its file's Runs tree does so once for each range, and the sum of weights is then too large.
 // Only the attempt that runs a range can read its input, so it notes the copies. They are compared wherever two ranges meet.
 
-// copiedTrees returns the trees of a step's input that its outputs hold whole, or nil if there are none.
+// copiedTrees returns the trees and histograms of a step's input and its friends that its outputs hold whole, or nil if there are none.
 func (a *Attempt) copiedTrees(ctx context.Context, step int, files []outputs.File) (*saves.Copied, error) {
 	i, _ := a.plan.Inputs(step)
 	in := a.b.GetInputs()[i]
-	original := rootfile.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
-		return a.meter.Copy(ctx, w, in, offset, length)
-	}}
+	originals := map[string]*api.Input{"": in} // by what comes before their trees' names
+	for _, friend := range a.b.GetFriends() {
+		originals["friend "+friend.GetName()+"'s "] = friend.GetInputs()[i]
+	}
 	var all []string
-	for _, f := range files {
-		trees, err := a.runner.counter.Copies(ctx, original, rootfile.File{Size: f.Size, Fetch: f.Copy})
-		if err != nil {
-			return nil, err
+	for whose, in := range originals {
+		original := rootfile.File{Size: in.GetFile().GetSize(), Fetch: func(w io.Writer, offset, length int64) error {
+			return a.meter.Copy(ctx, w, in, offset, length)
+		}}
+		for _, f := range files {
+			trees, err := a.runner.counter.Copies(ctx, original, rootfile.File{Size: f.Size, Fetch: f.Copy})
+			if err != nil {
+				return nil, err
+			}
+			for _, tree := range trees {
+				all = append(all, whose+tree)
+			}
 		}
-		all = append(all, trees...)
 	}
 	if all == nil {
 		return nil, nil

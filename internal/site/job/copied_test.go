@@ -76,3 +76,12 @@ func TestTheMergeFindsATreeThatTwoPiecesHaveCopied(t *testing.T) {
 	whole.Id.Piece, whole.Inputs, whole.Piece = each, nil, &api.Piece{EndStep: each, Steps: each, Parts: j.parts}
 	j.run(whole).ends(failed, repeated)
 }
+
+func TestAFriendsTreeThatTwoRangesCopyFailsTheJob(t *testing.T) {
+	m := newMachine(t)
+	b := skimming(m, "own")
+	friend, err := os.ReadFile("../../data/rootfile/testdata/skims/friend-with-sum-tree.root")
+	must(t, err)
+	b.Inputs, b.Friends = b.GetInputs()[:1], []*api.NamedInputs{{Name: "nn", Inputs: []*api.Input{m.input("nn/a", string(friend))}}}
+	m.run(b).ends(failed, "a whole copy of its friend nn's Runs")
+}

@@ -1,6 +1,6 @@
 """Writes the files in skims/: python3 skims.py, with ROOT and uproot.
 
-Each has 100 Events and one entry of Runs. The name of each but `source*` says whether its Runs is a copy.
+`source*` have 100 Events and one entry of Runs. `copy*` would count its sum again, and `own*` would not.
 """
 
 import os
@@ -29,15 +29,23 @@ def write(name: str, runs: dict[str, object], at: str = "Runs", events: int = 40
 
 
 write("source", RUNS, events=100)
+write("friend-with-sum", RUNS | {"sumw": np.array([-4.0])}, events=100)
 write("copy", RUNS)
 write("copy-in-folder", RUNS, at="meta/Runs")
 write("copy-of-one-column", {"sumw": np.array([-12.1], "f4")})
 write("copy-with-more", RUNS | {"kept": np.array([40])})
 write("own-sum", RUNS | {"sumw": np.array([-4.0])})
-write("own-count", RUNS | {"count": np.array([300], "i4")})
-write("own-scales", RUNS | {"scales": ak.Array([[1.5, float("nan"), 2.0]])})
+write("copy-but-count", RUNS | {"count": np.array([300], "i4")})
+LESS = {name: RUNS[name] for name in ("run", "count", "scales")}
+write("own-count", LESS | {"count": np.array([300], "i4")})
+write("own-scales", LESS | {"scales": ak.Array([[1.5, float("nan"), 2.0]])})
 write("own-columns", {"run": RUNS["run"], "kept": np.array([40])})
-write("own-name", RUNS, at="RangeSums")
+write("own-name", RUNS | {"sumw": np.array([-4.0])}, at="RangeSums")
+write("copy-renamed", RUNS, at="Sums")
+write("copy-renamed-column", {"total": RUNS["sumw"]}, at="Sums")
+write("copy-with-others", {"sumw": RUNS["sumw"], "xsec": np.array([831.8])})
+with uproot.recreate("own-one-event.root") as file:
+    file.mktree("Events", {"x": np.ones(1), "sumw": RUNS["sumw"]})
 write("own-empty", {"sumw": np.array([], "f8")})
 
 for form, code in (("tree", "kTTree"), ("rntuple", "kRNTuple")):
@@ -46,8 +54,36 @@ for form, code in (("tree", "kTTree"), ("rntuple", "kRNTuple")):
     runs = ROOT.RDataFrame("Runs", "source-tree.root")
     runs.Snapshot("Runs", f"copy-snapshot-{form}.root", "", options)
     runs.Redefine("sumw", "sumw / 2").Snapshot("Runs", f"own-sum-snapshot-{form}.root", "", options)
-    runs.Redefine("count", "-count").Snapshot("Runs", f"own-count-snapshot-{form}.root", "", options)
+    runs.Redefine("count", "-count").Snapshot("Runs", f"own-count-snapshot-{form}.root", "^(run|count|n?scales)$", options)
     vector = runs.Redefine("scales", "std::vector<float>{1.5, 7, 2.5}")
-    vector.Snapshot("Runs", f"own-vector-snapshot-{form}.root", "", options)
+    vector.Snapshot("Runs", f"own-vector-snapshot-{form}.root", "^(run|count|n?scales)$", options)
 with ROOT.TFile("source-tree.root") as source, ROOT.TFile("copy-clone.root", "recreate"):
     source.Get("Runs").CloneTree().Write()
+
+
+def write_sums(name: str, bins: list[float], parameter: float, at: str = "cutflow") -> None:
+    with ROOT.TFile(f"sums-{name}.root", "recreate"):
+        histogram = ROOT.TH1D(at, "", len(bins), 0, len(bins))
+        for i, content in enumerate(bins):
+            histogram.Fill(i, content)
+        histogram.Write()
+        ROOT.TParameter["double"]("sumw", parameter).Write()
+
+
+write_sums("source", [1000.5, 100, 0], 1000.5)
+write_sums("filled-on", [1000.5, 100, 7], 400)
+write_sums("renamed", [1000.5, 100, 0], 400, at="before")
+write_sums("own", [400, 40, 0], 400)
+with uproot.recreate("sums-by-uproot.root") as file:
+    file["cutflow"] = uproot.open("sums-source.root:cutflow")
+for name, trees in {
+    "input": {"truth": range(300), "nominal": range(100), "sumWeights": range(1)},
+    "sound": {"nominal": range(100)},
+    "named-otherwise": {"scores": range(100)},
+    "short": {"nominal": range(40), "sumWeights": range(1)},
+    "short-named-otherwise": {"scores": range(40)},
+    "of-others": {"nominal": range(100, 200)},
+}.items():
+    with uproot.recreate(f"friend-{name}.root") as file:
+        for tree, events in trees.items():
+            file.mktree(tree, {"event": np.array(events)})

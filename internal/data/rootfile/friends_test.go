@@ -1,0 +1,20 @@
+package rootfile
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents(t *testing.T) {
+	var c Reader
+	file := func(name string) File { return fileOf(read(t, "testdata/skims/friend-"+name+".root")) }
+	for name, want := range map[string]string{
+		"sound": "nominal <nil>", "named-otherwise": "scores <nil>", "input": "truth <nil>",
+		"short": "has 40 entries", "short-named-otherwise": "has 40 entries", "of-others": "column event differs",
+	} {
+		if got := fmt.Sprintln(c.Befriend(t.Context(), file("input"), file(name), "")); !strings.Contains(got, want) {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}

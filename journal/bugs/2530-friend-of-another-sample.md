@@ -1,0 +1,13 @@
+# 2530: another sample's files passed as friends
+
+**Found by** a model reviewer.
+
+**How it showed.** Files of the same names and counts paired with the inputs.
+
+**Cause.** Nothing compared their events.
+
+**Fix.** Where both trees have run or event numbers under CMS's or ATLAS's names, the first 64 must agree. A friend with no such column still cannot be told from another sample's.
+
+**Test.** `rootfile.TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents`.
+
+**Cost.** The first basket of those columns is read. A friend in another order, for `BuildIndex`, is refused.
