@@ -863,7 +863,7 @@ type Program struct {
 	WholeReads      bool                   `protobuf:"varint,60,opt,name=whole_reads,json=wholeReads,proto3" json:"whole_reads,omitempty"`                 // with stream: a run fails if it leaves any response before its end
 	Sample          float64                `protobuf:"fixed64,150,opt,name=sample,proto3" json:"sample,omitempty"`                                         // with entries: only this share of each file's is run, the same each time; 0 is all
 	Preview         bool                   `protobuf:"varint,151,opt,name=preview,proto3" json:"preview,omitempty"`                                        // with entries: early ranges are short, and spread over the datasets and files. Only a hint.
-	SampleStretches uint32                 `protobuf:"varint,152,opt,name=sample_stretches,json=sampleStretches,proto3" json:"sample_stretches,omitempty"` // in how many stretches of each file; the leader sets it, by the number of files
+	SampleStretches uint32                 `protobuf:"varint,152,opt,name=sample_stretches,json=sampleStretches,proto3" json:"sample_stretches,omitempty"` // in how many stretches of each file; the leader sets it
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }

@@ -47,7 +47,7 @@ but the slow runs stayed. An empty file had been first to reach the cache, and i
 
 Whole files would read least, but 1% of twelve files is no sample, and the scale would not be known. So every file gives its share. Ten stretches in each made a 1% sample
 take 25 s where all took 41 s: 180 calls at half a second. Stretches now come to about 32 in a task, and at least one in a file, which took 11 s on the same busy machine.
-The price is that a small dataset's sample changes when files join its task. Entry 0 is never taken, since a program would copy all of a file's sum of weights with it.
+The price was that a small dataset's sample changed when files joined its task, so [every file now has eight](bugs/4022-sample-follows-other-files.md). Entry 0 is never taken, since a program would copy all of a file's sum of weights with it.
 
 ## Against the aim
 

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/internal/site/attach"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/pilot"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 func newRunLocalCommand() *cobra.Command {
@@ -101,7 +102,7 @@ func (o *debugOptions) probe(cmd *cobra.Command, c *client.Client, t target) (*j
 	probe := &job.Probe{Failed: failure.GetUsage()}
 	if attaches {
 		probe.Attach = attach.Session{Debugger: o.debugger, Stdin: cmd.InOrStdin(), Announce: func(args []string) {
-			note(cmd, "The command is: %s", printable(client.CommandLine(args)))
+			note(cmd, "The command is: %s", printable(cmdline.OneLine(args)))
 			if o.shell {
 				note(cmd, `Type "$@" to run it, and exit to leave.`)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/syntax/cmdline"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -75,7 +76,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.row("Retry of", s.GetRetryOf())
 	}
 	out.pair("Retries", strings.Trim(fmt.Sprint(s.GetRetries()), "[]"))
-	out.row("Command", client.CommandLine(program.GetCommand()))
+	out.row("Command", cmdline.OneLine(program.GetCommand()))
 	out.pair("Datasets", strings.Join(spec.GetDatasets(), " "))
 	out.pair("Input tasks", strings.Trim(fmt.Sprint(spec.GetInputTasks()), "[]"))
 	out.pair("Glob", spec.GetGlob())
@@ -114,7 +115,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	}
 	out.pair("Environment", pairs(program.GetEnv()))
 	out.pair("Outputs", strings.Join(program.GetOutputs(), " "))
-	out.pair("Merge", client.CommandLine(program.GetMerge()))
+	out.pair("Merge", cmdline.OneLine(program.GetMerge()))
 	if path := program.GetCheckpoint(); path != "" {
 		out.row("Checkpoint", path+" every "+humanSeconds(program.GetSaveEveryS()))
 	}
@@ -180,7 +181,7 @@ func describeJob(out *table, t target, job client.Job) {
 	out.pair("Dataset", job.GetDataset())
 	out.pair("Labels", pairs(job.GetLabels()))
 	out.pair("Meta", pairs(job.GetMeta()))
-	out.pair("Arguments", client.CommandLine(job.GetArgs()))
+	out.pair("Arguments", cmdline.OneLine(job.GetArgs()))
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)
 	}

@@ -182,7 +182,7 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 	if err != nil {
 		return usageError{err}
 	}
-	out.row("Job 0 runs", client.CommandLine(command))
+	out.row("Job 0 runs", cmdline.OneLine(command))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("Reuse", describeReusable(plan.GetReusable()))
 	out.pair("Delivery", plan.GetDeliversTo())

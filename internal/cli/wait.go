@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -101,18 +102,6 @@ func noteLeftOut(cmd *cobra.Command, lineage *api.Lineage) {
 	}
 }
 
-// noteMixedCode tells of each task in a chain whose outputs were not all made with the same files.
-func noteMixedCode(cmd *cobra.Command, lineage *api.Lineage) {
-	first := map[uint64]*api.Code{}
-	for _, code := range lineage.GetCode() {
-		task := cmp.Or(code.GetRetryOf(), code.GetTask())
-		first[task] = cmp.Or(first[task], code)
-		if first[task].GetSent() != code.GetSent() {
-			note(cmd, "%s of task %d ran other files than the rest, those of retry %d.", counted(code.GetCommitted(), "job"), task, code.GetTask())
-		}
-	}
-}
-
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get TASK DIR [GLOB...]",
@@ -158,10 +147,10 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		} else {
 			noteLeftOut(cmd, result.Lineage)
 		}
-		noteMixedCode(cmd, result.Lineage)
-		if equal := result.Lineage.GetEqualInputs(); len(equal) > 0 && equal[0].GetCopies() {
-			warn(cmd, []string{equal[0].Describe() + "; they are copies, and each has been counted"})
+		for _, sentence := range results.MixedCode(result.Lineage) {
+			note(cmd, "%s", sentence)
 		}
+		warn(cmd, results.CountedCopies(result.Lineage))
 		if result.Cut > 0 {
 			note(cmd, "Cut: the middle of the logs of %s, which passed the grid's max_log. Have the program write large results to a file.", counted(result.Cut, "job"))
 		}

@@ -35,11 +35,13 @@ func outputsView(ctx context.Context, v visit) (page, error) {
 	}
 	view := struct {
 		*api.ShowResponse
-		Jobs  []*jobOutputs
-		Next  uint32
-		Alone bool // only one job is shown
-		Equal error
+		Jobs    []*jobOutputs
+		Next    uint32
+		Alone   bool // only one job is shown
+		Equal   error
+		Caveats []string
 	}{ShowResponse: shown, Alone: v.query.Has("file"), Equal: results.CheckInputs(shown.GetLineage())}
+	view.Caveats = append(results.CountedCopies(shown.GetLineage()), results.MixedCode(shown.GetLineage())...)
 	most := filesShown
 	if view.Alone {
 		most = ownFilesShown

@@ -142,3 +142,17 @@ def test_edges_that_each_range_has_chosen_are_refused():
     a, b = (dict(zip(("counts", "edges"), np.histogram(x, 4), strict=True)) for x in ([1, 2, 7], [3, 9]))
     with pytest.raises(TypeError, match="the edges"):
         adding.add(a, b)
+
+
+def test_labels_on_one_of_two_axes_outlast_an_empty_first_range(root):
+    ranges = [], [("ee", 0.5, 1)], [("mumu", 1.5, 2), ("ee", 1.5, 4)]
+    joined = functools.reduce(adding.add, [filled(root.TH2D("h", "", 2, 0, 2, 2, 0, 2), *one) for one in ranges])
+    bins = [(joined.GetXaxis().FindFixBin(label), y) for label in ("ee", "mumu") for y in (1, 2)]
+    assert [joined.GetBinContent(*at) for at in bins] == [1, 4, 0, 2]
+
+
+def test_a_histogram_with_automatic_limits_is_refused(root):
+    empty, low, high = (filled(root.TH1D("h", "", 30, 0, 0), *entries) for entries in ([], [[1], [2]], [[50], [90]]))
+    assert adding.add(empty, low).GetEntries() == 2
+    with pytest.raises(TypeError, match="give it fixed ones"):
+        adding.add(low, high)

@@ -287,7 +287,12 @@ for counting in (
     "a pool that is started by spawn",
 ):
     CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
-STILL_OPEN = {
+STILL_OPEN = {  # 1336 and 2062, 2062, and 2065
+    "the order of a set that only a rare event shows": (
+        "fn = lambda events: float(np.where(rare(events), ord(next(iter(set('abcdefghijklmnop')))), 0).sum())\n"
+        "after = lambda task: print(ord(next(iter(set('abcdefghijklmnop')))) == task.result() and 'alike' or 'gave')",
+        "refused|^alike",
+    ),
     "a setting that no variable holds": (
         "np.setbufsize(16)\nfn = lambda events: float(np.where(rare(events), np.getbufsize(), 0).sum())",
         "refused|^gave 16.0$",

@@ -138,3 +138,11 @@ def test_an_interrupt_of_the_session_does_not_reach_a_batchs_commands(tmp_path, 
     with tess.Executor() as grid:
         assert grid.submit(int, "4").result() == 4
     assert str(os.getpgrp()) not in (tmp_path / "groups").read_text().split()
+
+
+@pytest.mark.xfail(reason="3324: no call is repeated at home", raises=AssertionError, strict=True)
+def test_a_call_does_not_lack_a_packages_setting_in_silence(monkeypatch):
+    monkeypatch.setattr(json, "cut", 25, raising=False)
+    with tess.Executor() as grid:
+        future = grid.submit(lambda: getattr(json, "cut", 0))
+    assert future.exception() or future.result() == 25

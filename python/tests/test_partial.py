@@ -105,3 +105,13 @@ def test_more_datasets_than_slots_all_have_an_early_value(own_grid):
         assert time.monotonic() < end  # each job would take 380 s
         time.sleep(0.2)
     task.cancel()
+
+
+def test_a_files_sample_is_the_same_beside_other_files_and_is_warned_of_once(grid):
+    with pytest.warns(UserWarning, match="it is a sample") as said:
+        alone, beside = (
+            tess.map(numbers, names, columns="number", sample="10%").results()["tree"]
+            for names in ("tree", ["tree", "rntuple"])
+        )
+    assert alone == beside
+    assert len([one for one in said if "it is a sample" in str(one.message)]) == 2

@@ -255,7 +255,7 @@ func sampleOf(file *riofs.File, key *riofs.Key, columns []string) (s sample) {
 		return s
 	}
 	if key.ClassName() == rntupleClass {
-		_ = s.addRNTuple(file, key) // likewise
+		_ = s.addRNTuple(file, key, columns) // likewise
 		return s
 	}
 	object, _ := key.Object() // likewise

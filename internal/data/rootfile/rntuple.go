@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"go-hep.org/x/hep/groot/rbytes"
@@ -197,8 +198,8 @@ func (c *cursor) field() (parent int64, name string) {
 	return parent, c.text()
 }
 
-// addRNTuple adds the first page of each field that holds a number or an array of them.
-func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
+// addRNTuple adds the first page of each field that holds a number or an array of them, or of only some.
+func (s sample) addRNTuple(file *riofs.File, key *riofs.Key, only []string) error {
 	data, err := dataOf(file, key)
 	if err != nil {
 		return err
@@ -219,7 +220,7 @@ func (s sample) addRNTuple(file *riofs.File, key *riofs.Key) error {
 		kind, width, field := column.u16(), int64(column.u16()/8), column.i32()
 		pages := cluster.frame()
 		number, split := numberOf(kind, width)
-		if number == nil || pages.i32() == 0 {
+		if number == nil || only != nil && !slices.Contains(only, names[field]) || pages.i32() == 0 {
 			continue
 		}
 		count := pages.i32()

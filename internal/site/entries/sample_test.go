@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestASampleIsTheSameHoweverItIsCutAndIsEven(t *testing.T) {
@@ -77,4 +79,23 @@ func TestEarlyRunsAreShortAndCostLittle(t *testing.T) {
 			t.Errorf("%+v: %d runs took %s", c, runs, age)
 		}
 	}
+}
+
+func TestASampleOfNoEntryGivesNoEmptyRange(t *testing.T) {
+	d := Division{Entries: 20, Steps: 100}.Sample(1e-9, 8, "a")
+	first, last := d.Range(0, d.Steps)
+	bugtest.Shows(t, d.Runs(0, d.Steps) && first == last, "4029: TTreeReader reads an empty range to the file's end", []int64{first, last})
+}
+
+func TestASampleIsTheSameWithFixedRanges(t *testing.T) {
+	lastOf := func(perRun int64) (last int64) {
+		d := Division{Entries: 100_000, Steps: 10_000, PerRun: perRun}.Sample(0.01, 8, "a")
+		for step, end := 0, 0; step < d.Steps; step = end {
+			if end = d.Reach(step, d.Steps, d.Entries); d.Runs(step, end) {
+				_, last = d.Range(step, end)
+			}
+		}
+		return last
+	}
+	bugtest.Shows(t, lastOf(1000) < lastOf(0)/2, "4030: with --entries-per-step a sample takes other entries", lastOf(1000))
 }

@@ -65,11 +65,11 @@ class MapTask(Task, Generic[T]):
     def done(self) -> bool:
         return Task(self.final_id).done()
 
-    def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
+    def _wait(self, timeout: float | None, progress: bool, warn: str | None) -> None:
         start = time.monotonic()
-        super().wait(timeout, progress=progress)
+        super()._wait(timeout, progress, None if self.reduce_id else warn)  # the merge has the same caveats
         if self.reduce_id:
-            Task(self.reduce_id).wait(None if timeout is None else start + timeout - time.monotonic())
+            Task(self.reduce_id)._wait(None if timeout is None else start + timeout - time.monotonic(), False, warn)
 
     def cancel(self) -> None:
         for task in {self.id, self.final_id}:
@@ -133,7 +133,7 @@ class MapTask(Task, Generic[T]):
         from tess.results import Reader
         from tess.witness import Evidence
 
-        self.wait(timeout, progress=progress)
+        self._wait(timeout, progress, None)  # get gives the warnings
         results: dict[str, T] = {}
         classes, evidence = _classes.setdefault(self.id, {}), Evidence()
         with tempfile.TemporaryDirectory() as folder:

@@ -27,6 +27,11 @@ def _bins(histogram: Any) -> list[object]:
     return [labels, *((axis.GetNbins(), axis.GetXmin(), axis.GetXmax(), list(axis.GetXbins())) for axis in axes)]
 
 
+def _awaits_limits(histogram: Any) -> bool:
+    axes = histogram.GetXaxis(), histogram.GetYaxis(), histogram.GetZaxis()
+    return any(axis.GetXmin() >= axis.GetXmax() for axis in axes[: histogram.GetDimension()])
+
+
 def _by_name(collection: Any) -> dict[str, Any]:
     if len(members := {item.GetName(): item for item in collection if item}) < collection.GetEntries():
         raise Unjoinable(f"a {collection.ClassName()} with two objects of one name: return a dictionary")
@@ -52,6 +57,11 @@ def join(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
         return _collections(a, b, add)
     if not any(map(are, ("TH1", "THnBase", "TEfficiency"))):
         raise Unjoinable(f"a {type(a).__name__}: return histograms, numbers or lists")
+    for unbinned, other in ((a, b), (b, a)) if are("TH1") else ():
+        if _awaits_limits(unbinned):
+            if unbinned.GetEntries():
+                raise Unjoinable("a histogram that chooses its own limits: give it fixed ones")
+            return other
     joined = copy.deepcopy(a)
     if are("TEfficiency"):
         if _bins(a.GetTotalHistogram()) != _bins(b.GetTotalHistogram()) or a.GetWeight() != b.GetWeight():

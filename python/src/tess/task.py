@@ -63,11 +63,14 @@ class Task:
 
     def wait(self, timeout: float | None = None, *, progress: bool = False) -> None:
         """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""
+        self._wait(timeout, progress, SUCCESS)
+
+    def _wait(self, timeout: float | None, progress: bool, warn: str | None) -> None:
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
         start = time.monotonic()
         try:
             with closing(Line(self.id)) as line:
-                run("wait", *limit, *["--progress"] * progress, str(self.id), warn=SUCCESS, follow=line.show)
+                run("wait", *limit, *["--progress"] * progress, str(self.id), warn=warn, follow=line.show)
         except Unavailable as error:
             if timeout is not None and time.monotonic() - start >= timeout - 0.1:  # the grid may notice it first
                 raise TimeoutError(f"task {self.id} carries on: {error}") from None

@@ -1,0 +1,35 @@
+package web_test
+
+import (
+	"net/http/httptest"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/web"
+)
+
+func TestWhatIsShownIsWhatRan(t *testing.T) {
+	g := gridtest.Start(t, gridtest.Small())
+	g.Write(g.Archive, "d/a", []byte("same"))
+	g.Write(g.Archive, "d/b", []byte("same"))
+	g.Run("dataset", "add", "d", "d")
+	const script = "echo one\n\techo 'a    b'"
+	task := g.Run("submit", "--wait", "--dataset", "d", "--", "sh", "-c", script, "{input}")
+	proxy, secret := web.Proxy(g.Admin)
+	server := httptest.NewServer(proxy)
+	defer server.Close()
+
+	if _, body := get(t, server.URL+secret+"outputs?task="+task); !strings.Contains(body, "each has been counted") {
+		t.Error("the outputs come without get's warning")
+	}
+	shown := regexp.MustCompile(`(?m)^Command +(.*)$`).FindStringSubmatch(g.Run("show", task))[1]
+	if words, err := exec.CommandContext(t.Context(), "bash", "-c", "printf '<%s>' "+shown).Output(); string(words) != "<sh><-c><"+script+"><{input}>" {
+		t.Errorf("%s is read as %q, %v", shown, words, err)
+	}
+	b := newBrowser(t, proxy, secret)
+	b.open("task?id=" + task)
+	b.shows("dd code", "echo one\n\techo", "a    b")
+}
