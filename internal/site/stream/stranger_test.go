@@ -18,7 +18,9 @@ func TestAnotherAccountGetsNoAnswerThoughItKnowsTheURL(t *testing.T) {
 		t.Skip("needs root, to be another account")
 	}
 	b := newBench(t, 100, time.Hour)
-	runtime.LockOSThread() // for good, since the thread changes its account
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread() // or the thread would end, and with it the sandboxes that other tests had started from it
+	defer func() { b.must(unix.Setfsuid(0)) }()
 	for address, greeting := range map[string][]byte{b.URL(0): words(0, 0, 0, 4, 2012), b.server.base: []byte("GET / HTTP/1.0\r\n\r\n")} {
 		for uid, served := range map[int]bool{1234: false, nobody: true} {
 			u, err := url.Parse(address)
