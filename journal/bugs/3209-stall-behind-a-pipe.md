@@ -12,4 +12,4 @@ I rejected counting such an event at any time in the run. Set-up scripts are ful
 
 **Test.** `TestAStallSpoilsARunWhoseReaderOutlivesItsDeadline` and `TestAProgramThatEndsAProcessAroundAStallSpoilsTheRun`.
 
-**Cost.** A sound run that uses `head` or `kill` just after a stall is repeated. That is not measured.
+**Cost.** A sound run that uses `kill` just after a stall is repeated, and [at first](4080-head-spoilt-cold-steps.md) so was one that used `head`. That is not measured.

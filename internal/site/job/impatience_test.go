@@ -10,6 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
+	"example.org/tess/internal/site/trace"
 )
 
 // A stallingSource holds every read up until it is released.
@@ -34,12 +35,17 @@ func TestAStallSpoilsARunWhoseReaderOutlivesItsDeadline(t *testing.T) {
 	if err := m.runner.cfg.Sandboxes.Fuse(); err != nil {
 		t.Skip(err)
 	}
-	b := shell(`trap '' PIPE; { text=$(cat $1); echo $text; } | { exec <&-; echo cue >&2; }`, "{input}")
+	b := shell(`trap '' PIPE; { text=$(cat $1); echo $text; } | { `+pause+`exec sh -c 'kill $$'; }`, "{input}")
 	b.Inputs = []*api.Input{m.input("a", "A")}
 	b.Program.SetStreaming(api.StreamAs_STREAM_AS_FILE)
-	m.runDisturbed(b, Options{}, func(*Attempt) {
+	m.runDisturbed(b, Options{}, func(a *Attempt) {
 		<-source.asked
 		time.Sleep(time.Second) // at least as long as a stall must be
-		close(source.released)
+		go func() {
+			defer close(source.released)
+			for a.box.Counts()[trace.Ended] == 0 && t.Context().Err() == nil {
+				time.Sleep(10 * time.Millisecond)
+			}
+		}()
 	}).ends(machineAtFault, stream.ErrGaveUp.Error())
 }

@@ -121,7 +121,7 @@ func (r *reusing) keep(files []outputs.File) (hidden []outputs.File, err error) 
 func (r *reusing) pack(files []outputs.File) (_ *parcel.Parcel, err error) {
 	done := slices.Clone(r.a.progress.Done)
 	if r.a.progress.Done = done; len(done) > 0 { // the last run answers for the merge
-		done[len(done)-1].Site = slices.Concat(done[len(done)-1].Site, r.site.take())
+		done[len(done)-1].Site = slices.Concat(done[len(done)-1].Site, r.takeSite())
 	}
 	noted := len(r.hidden) > 0 || slices.ContainsFunc(done, func(f saves.Finished) bool { return len(f.Site) > 0 })
 	if r.hidden, err = r.keep(files); err != nil {

@@ -12,16 +12,15 @@ const mostSiteBytes = 128 << 10
 
 // siteNotes is what an attempt has noted of those. See earlier.NoteSite.
 type siteNotes struct {
-	names   map[string]bool
-	bytes   int
-	pending []saves.SiteFiles // for the next run that is finished
-	given   []saves.SiteFiles // to those before
+	names map[string]bool
+	bytes int
+	given []saves.SiteFiles // to the runs that are finished
 }
 
-// take returns the notes for a run that is finished.
-func (n *siteNotes) take() []saves.SiteFiles {
-	defer func() { n.pending = nil }()
-	return n.fresh(n.pending)
+// takeSite returns the notes for a run that is finished.
+func (r *reusing) takeSite() []saves.SiteFiles {
+	defer func() { r.a.progress.Site = nil }()
+	return r.site.fresh(r.a.progress.Site)
 }
 
 // fresh leaves out the notes that an earlier run has.
@@ -52,7 +51,8 @@ func (r *reusing) noteSite() {
 		a.progress.Unvetted = true
 		return
 	}
-	if n.pending = append(n.pending, note); n.names == nil {
+	a.progress.Site = slices.Concat(a.progress.Site, earlier.Unlike([]saves.SiteFiles{note}, a.progress.Site))
+	if n.names == nil {
 		n.names = map[string]bool{}
 	}
 	for _, name := range names {

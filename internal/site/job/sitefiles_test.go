@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
@@ -92,5 +93,41 @@ func TestAJobSaysIfAnyOfItsStepsWasUntraced(t *testing.T) {
 	resumed := m.run(b).GetUsage()
 	if b.Resume = nil; !resumed.GetUntraced() || m.run(b).GetUsage().GetUntraced() {
 		t.Errorf("only the job that goes on from an untraced step must say so, and it reports %v", resumed)
+	}
+}
+
+func TestStepsAreNotReusedOnceASitesLinkLeadsElsewhere(t *testing.T) {
+	site := t.TempDir()
+	must(t, cmp.Or(os.Chmod(site, 0o755), os.Chmod(filepath.Dir(site), 0o755)))
+	m := newTracingMachine(t, func(box *sandbox.Config, _ *Config) { box.Mounts = []string{site} })
+	change := func(script string) {
+		must(t, exec.CommandContext(t.Context(), "sh", "-ec", `cd "$0"; umask 22; `+script, site).Run())
+	}
+	change("for v in 1 2; do mkdir $v; echo $v >$v/lib; cp /bin/sh $v; done")
+	reuses := func(b *api.Binding) bool {
+		b.Reuse.Offers = []*api.Offer{{Vetted: true, Work: &api.Reused{Task: 1, Whole: true}}}
+		return len(m.run(b).GetUsage().GetReused()) > 0
+	}
+	for _, script := range []string{
+		"cd $1; cat lib", "ln -s $1 own; cat own/lib", `echo "#!$1/sh" >script; chmod +x script; ./script`,
+		`[ -e state ] || { cp $1/lib state; exit 85; }; [ $TESS_ATTEMPT = 2 ]`,
+	} {
+		change("ln -sfn 1 current")
+		b := shell(script, site+"/current")
+		if b.Reuse = (&api.Reuse{KeepSteps: true}); strings.Contains(script, "state") {
+			b.Program.Checkpoint = "state"
+			m.run(b).ends(failed, "code 1")
+			b.Id.Attempt, b.Resume = 2, []*api.Resume{{Attempt: 1}}
+		}
+		m.storing(b)
+		before := reuses(b)
+		if change("ln -sfn 2 current"); !before || reuses(b) {
+			t.Errorf("%s: it must be reused only before the change, and then it was: %t", script, before)
+		}
+	}
+	b := shell("cat $1/lib; sleep 0.05; "+pause, site+"/current") // a file system's clock may lag by a tick
+	b.Reuse = &api.Reuse{KeepSteps: true}
+	if m.runDisturbed(b, Options{}, func(*Attempt) { change("ln -sfn 1 current") }).GetUsage().GetVetted() {
+		t.Error("a job is vetted under which the link has changed")
 	}
 }

@@ -35,7 +35,7 @@ func (a *Attempt) runSteps(ctx context.Context) error {
 		if err := repeatedTree(a.progress.Done, done); err != nil {
 			return err
 		}
-		done.Site = a.reusing.site.take()
+		done.Site = a.reusing.takeSite()
 		a.finish(done)
 		a.pacer.ran(a, step, done, took.Seconds())
 		// A piece's last step is saved by its part.

@@ -18,7 +18,12 @@ const alarmFD = supervisorFD + 1
 
 // raise fails only once the pilot is gone, or has thousands of alarms yet to read.
 func raise(e trace.Event, details string) {
-	const most = 400
+	const most, crowded = 400, 4096
+	if e >= trace.Events { // which must leave room for the others
+		if unread, _ := unix.IoctlGetInt(alarmFD, unix.TIOCINQ); unread > crowded {
+			return
+		}
+	}
 	_, _ = unix.Write(alarmFD, fmt.Appendf(nil, "%c%s\x00", 'A'+e, details[max(len(details)-most, 0):]))
 }
 
@@ -37,8 +42,8 @@ type alarms struct {
 	open     bool
 	fd, pid  int
 	unread   []byte
-	counts   [trace.Impatient + 1]int
-	details  [trace.Impatient + 1]string
+	counts   [trace.Kinds]int
+	details  [trace.Kinds]string
 	untraced bool      // the last program was, so that only the supervisor's signals tell of its
 	ended    time.Time // when the last such program did
 }
@@ -78,7 +83,7 @@ func (a *alarms) drain() {
 		a.unread = append(a.unread, buf[:max(n, 0)]...)
 		for bytes.IndexByte(a.unread, 0) >= 0 {
 			var alarm []byte
-			if alarm, a.unread, _ = bytes.Cut(a.unread, []byte{0}); len(alarm) > 0 && trace.Event(alarm[0]-'A') <= trace.Impatient {
+			if alarm, a.unread, _ = bytes.Cut(a.unread, []byte{0}); len(alarm) > 0 && trace.Event(alarm[0]-'A') < trace.Kinds {
 				a.note(trace.Event(alarm[0]-'A'), string(alarm[1:]))
 			}
 		}
@@ -153,11 +158,11 @@ func (c *Sandbox) Watch() func() Seen {
 	}
 }
 
-// Impatience counts the times that trace.Impatient has been told. It may be called at any time.
-func (c *Sandbox) Impatience() int {
+// Counts says how often each event has been told. It may be called at any time.
+func (c *Sandbox) Counts() [trace.Kinds]int {
 	a := &c.alarms
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.drain()
-	return a.counts[trace.Impatient]
+	return a.counts
 }

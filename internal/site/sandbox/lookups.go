@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -36,12 +37,28 @@ func (c *Sandbox) ShowsSite() bool { return len(c.owner.shared) > 0 }
 type siteLedger struct {
 	folders []string
 	pipe    *os.File
+	links   map[string]string // that the program has made, and where each leads
+}
+
+func (l siteLedger) linked(link, target string) {
+	l.links[filepath.Clean(link)] = l.behindLinks(target)
+}
+
+func (l siteLedger) behindLinks(path string) string {
+	clean := filepath.Clean(path)
+	for at := clean; len(at) > 1 && len(l.links) > 0; at = filepath.Dir(at) {
+		if target, isLink := l.links[at]; isLink {
+			return target + clean[len(at):]
+		}
+	}
+	return path
 }
 
 func (l siteLedger) Write(record []byte) (int, error) {
 	path, _ := trace.Listed(record)
-	if path = filepath.Clean(path); slices.ContainsFunc(l.folders, func(folder string) bool { return within(path, folder) }) {
-		_, _ = l.pipe.Write(record) // it fails only once the pilot has given the run up
+	path = l.behindLinks(path)
+	if clean := filepath.Clean(path); slices.ContainsFunc(l.folders, func(folder string) bool { return within(clean, folder) }) {
+		_, _ = fmt.Fprintf(l.pipe, "%c%s\x00", record[0], path) // it fails only once the pilot has given the run up
 	}
 	return len(record), nil
 }

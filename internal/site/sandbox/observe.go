@@ -63,7 +63,8 @@ func (k *supervisor) observe(d delivery) (opts *trace.Options, done func(), err 
 			return nil, nil, err
 		}
 		site = os.NewFile(uintptr(fd), "lookups")
-		opts.Ledger = io.MultiWriter(siteLedger{d.Run.Site, site}, cmp.Or(opts.Ledger, io.Discard))
+		noted := siteLedger{d.Run.Site, site, map[string]string{}}
+		opts.Linked, opts.Ledger = noted.linked, io.MultiWriter(noted, cmp.Or(opts.Ledger, io.Discard))
 	}
 	if len(k.rebuilt) > 0 {
 		opts.Ledger = io.MultiWriter(k.rebuilt, cmp.Or(opts.Ledger, io.Discard))

@@ -4,18 +4,22 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"example.org/tess/internal/site/trace"
 )
 
 // A deadline need not be the reader's own. In `cat FILE | timeout 2 sum` the reader takes all that it has asked for, and finds
-// nobody to give it to. So a run is spoilt too if any of its processes is ended, or loses its reader, during a stall or just after.
+// nobody to give it to. So a run is spoilt too if a signal ends any of its processes during a stall or just after. So it is if one then
+// loses its reader, and some process had exited during the wait. A reader that leaves only once it has its bytes is like head.
 type impatience struct {
-	count   func() int // see Session.Impatience
-	counted int
+	count   func() [trace.Kinds]int // see Session.Events
+	counted [trace.Kinds]int
 	looked  time.Time
 	stalled time.Time // the end of the last response that was
+	left    time.Time // when a response last waited during which a process had exited
 }
 
-func (i *impatience) begin(count func() int) {
+func (i *impatience) begin(count func() [trace.Kinds]int) {
 	if i.count, i.looked = count, time.Now(); count != nil {
 		i.counted = count()
 	}
@@ -25,11 +29,25 @@ func (i *impatience) begin(count func() int) {
 func (r *run) noteImpatience() {
 	i := &r.impatience
 	before, since := i.counted, i.looked
-	if i.begin(i.count); i.counted == before {
+	i.begin(i.count)
+	came := func(e trace.Event) bool { return i.counted[e] != before[e] }
+	for resp := range r.open {
+		if !resp.waiting.IsZero() && (resp.outwaited || came(trace.Exited) && resp.waiting.Before(since)) {
+			resp.outwaited, i.left = true, i.looked
+		}
+	}
+	if !came(trace.Ended) && (!came(trace.Unread) || since.Sub(i.left) >= readTime) {
 		return
 	}
 	if since.Sub(i.stalled) < readTime || slices.ContainsFunc(slices.Collect(maps.Keys(r.open)), (*response).stalled) {
 		r.spoil()
+	}
+}
+
+// endsWait comes before a wait's bytes are given, so that what has happened during it is told from what follows. It needs run.mu.
+func (r *response) endsWait() {
+	if !r.waiting.IsZero() && r.waiting.Before(r.run.impatience.looked) && time.Since(r.waiting) > tick {
+		r.run.noteImpatience()
 	}
 }
 

@@ -4,30 +4,41 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"example.org/tess/internal/site/trace"
 )
 
 func TestAProgramThatEndsAProcessAroundAStallSpoilsTheRun(t *testing.T) {
+	const long = 2 * time.Hour
+	type events = []trace.Event
 	for name, c := range map[string]struct {
-		stall, ago time.Duration
-		open       bool
-		count      int
-		want       error
+		stall, ago    time.Duration
+		during, after events
+		want          error
 	}{
-		"during the stall": {stall: 2 * time.Hour, open: true, count: 1, want: ErrGaveUp},
-		"just after it":    {stall: 2 * time.Hour, count: 1, want: ErrGaveUp},
-		"long after it":    {stall: 2 * time.Hour, ago: time.Hour, count: 1},
-		"with no stall":    {count: 1},
-		"it is patient":    {stall: 2 * time.Hour},
+		"during the stall":        {stall: long, during: events{trace.Ended}, want: ErrGaveUp},
+		"just after it":           {stall: long, after: events{trace.Ended}, want: ErrGaveUp},
+		"long after it":           {stall: long, ago: time.Hour, after: events{trace.Ended}},
+		"with no stall":           {after: events{trace.Ended}},
+		"a reader has not waited": {stall: long, during: events{trace.Exited}, after: events{trace.Unread}, want: ErrGaveUp},
+		"a reader has had enough": {stall: long, after: events{trace.Exited, trace.Unread}},
+		"a helper is done":        {stall: long, during: events{trace.Exited}},
 	} {
 		var got error
-		count := 0
+		var counts [trace.Kinds]int
 		r := &run{slack: time.Hour, ticked: time.Now(), open: map[*response]bool{}, failed: func(err error) { got = err }}
-		r.impatience.begin(func() int { return count })
+		r.impatience.begin(func() [trace.Kinds]int { return counts })
 		resp := &response{run: r, began: time.Now(), waiting: time.Now().Add(-c.stall)}
-		if r.add(resp); !c.open {
-			resp.end(true)
+		r.add(resp)
+		for _, e := range c.during {
+			counts[e]++
 		}
-		count, r.impatience.stalled = c.count, r.impatience.stalled.Add(-c.ago)
+		resp.stopWaiting()
+		resp.end(true)
+		for _, e := range c.after {
+			counts[e]++
+		}
+		r.impatience.stalled = r.impatience.stalled.Add(-c.ago)
 		if _, _ = (&Doubts{run: r, offsets: map[*response]int64{}}).Cleared(); !errors.Is(got, c.want) {
 			t.Errorf("%s: the run heard %v", name, got)
 		}

@@ -48,6 +48,7 @@ type response struct {
 	firstWrite time.Time
 	waiting    time.Time // since when it has waited for the source; zero if it does not
 	wasLate    bool      // before it was asked for again
+	outwaited  bool      // a process has exited while it waited
 	gone       bool      // a write has failed
 }
 
@@ -76,6 +77,7 @@ func (r *response) Missed(int64) {
 func (r *response) arrived(bytes int64) {
 	r.run.mu.Lock()
 	defer r.run.mu.Unlock()
+	r.endsWait()
 	r.waits, r.waiting = r.soFar().plus(waits{bytes: bytes}), time.Now()
 }
 
@@ -83,6 +85,7 @@ func (r *response) arrived(bytes int64) {
 func (r *response) stopWaiting() {
 	r.run.mu.Lock()
 	defer r.run.mu.Unlock()
+	r.endsWait()
 	r.waits, r.waiting = r.soFar(), time.Time{}
 	if r.firstWrite.IsZero() {
 		r.firstWrite = time.Now()

@@ -56,7 +56,7 @@ func newRun(ctx context.Context, s *Session, failed func(error)) *run {
 		open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now(),
 		extents: extents{ctx: ctx, source: s.source, buffers: &s.server.buffers, turns: make(chan struct{}, fetchers), byInput: map[*api.Input][]*extent{}},
 	}
-	r.impatience.begin(s.Impatience)
+	r.impatience.begin(s.Events)
 	go func() {
 		ticker := time.NewTicker(tick)
 		defer ticker.Stop()

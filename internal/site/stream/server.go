@@ -24,6 +24,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/rootfile"
+	"example.org/tess/internal/site/trace"
 )
 
 // patience is the shortest stall after which a reader that hangs up is taken to
@@ -79,8 +80,8 @@ type Session struct {
 	Whole bool
 	// Prompt, if set before Begin, spoils a run that is held up at all. Its program expects a local disk, and may have a deadline that no read shows.
 	Prompt bool
-	// Impatience, if set before Begin, counts the times that the program has ended one of its processes, or left one without a reader.
-	Impatience func() int
+	// Events, if set before Begin, counts what has happened to the program's processes.
+	Events func() [trace.Kinds]int
 	// Touched, if set before Begin, hears of each range that the program asks for, and of none that is only fetched ahead. Calls overlap.
 	Touched func(file *api.File, offset, length int64)
 

@@ -53,8 +53,8 @@ func fileCalls() []call {
 		{names: strings.Fields("execveat"), enter: executes(at), leave: names(found, at)},
 		{names: strings.Fields("creat mkdir mknod truncate truncate64"), leave: names(written, plain)},
 		{names: strings.Fields("mkdirat mknodat"), leave: names(written, at)},
-		{names: strings.Fields("symlink"), leave: names(written, place{cwd, 1})},
-		{names: strings.Fields("symlinkat"), leave: names(written, place{1, 2})},
+		{names: strings.Fields("symlink"), leave: links(place{cwd, 1})},
+		{names: strings.Fields("symlinkat"), leave: links(place{1, 2})},
 		{names: strings.Fields("rename link"), leave: moves(plain, place{cwd, 1})},
 		{names: strings.Fields("renameat renameat2 linkat"), leave: moves(at, place{2, 3})},
 		{names: strings.Fields("unlink rmdir chdir"), leave: names(found, plain)},
@@ -188,6 +188,17 @@ func executes(p place) func(*tracer, *thread) bool {
 
 func names(kind kind, p place) func(*tracer, *thread, int64) {
 	return func(t *tracer, th *thread, result int64) { t.named(th, kind, p, result) }
+}
+
+// links notes where a new symbolic link leads, since what is read through that is known only by the link's name.
+func links(p place) func(*tracer, *thread, int64) {
+	return func(t *tracer, th *thread, result int64) {
+		if t.named(th, written, p, result); result == 0 && t.Linked != nil {
+			link, _ := th.path(p)
+			target, _ := th.path(place{cwd, 0})
+			t.Linked(link, target)
+		}
+	}
 }
 
 // moves takes a missing name for the old one, though it may be the new one's folder.

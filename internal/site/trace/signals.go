@@ -263,7 +263,7 @@ func (t *tracer) admits(th *thread, signal syscall.Signal) bool {
 		t.tooLarge(th)
 	}
 	if signal == unix.SIGPIPE { // which a tracer sees though it is ignored
-		t.tellImpatience()
+		t.count(Unread)
 	}
 	admitted := t.arrives(th, info.arrival(), false)
 	if admitted {

@@ -11,6 +11,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -40,6 +42,8 @@ type Options struct {
 	Tell func(Event, string)
 	// Ledger, if set, gets a record of every name that the program looks up.
 	Ledger io.Writer
+	// Linked, if set, hears of each symbolic link that the program makes. A relative target is taken from its working folder.
+	Linked func(link, target string)
 	// Shared says that the program has no namespaces. Its System V objects are then removed when it has ended.
 	Shared bool
 	// Disk, if not zero, is what it may write. To be refused more room than that is no fault of the machine's.
@@ -68,8 +72,18 @@ const (
 	Cramped
 	// Events is how many kinds there are that may speak against a run.
 	Events
-	// Impatient says that a process has lost its reader or been ended by a signal, as when the program has a deadline. It is told each time.
-	Impatient = Events
+)
+
+// These are the program's own doing, and may show a deadline. They are told each time.
+const (
+	// Exited says that a process has.
+	Exited = Events + iota
+	// Ended says that a signal other than SIGPIPE has ended one.
+	Ended
+	// Unread says that one has lost its reader.
+	Unread
+	// Kinds is how many events there are in all.
+	Kinds
 )
 
 // ErrRefused says that the machine does not let a program be traced. None of it has run.
@@ -302,7 +316,7 @@ type tracer struct {
 	objects objects
 
 	inherited map[int]unix.Rlimit
-	impatient time.Time // when that was last told
+	counted   [Kinds]time.Time // when each was last told
 	signals
 	debugging
 }
@@ -362,11 +376,11 @@ func (t *tracer) tell(e Event, format string, args ...any) {
 	}
 }
 
-// tellImpatience leaves out what comes in quick succession, which would crowd out other events.
-func (t *tracer) tellImpatience() {
-	if time.Since(t.impatient) > 10*time.Millisecond && !t.doomed.Load() {
-		t.impatient = time.Now()
-		t.Tell(Impatient, "")
+// count tells of an event that recurs. It leaves out those that come in quick succession.
+func (t *tracer) count(e Event) {
+	if time.Since(t.counted[e]) > 10*time.Millisecond && !t.doomed.Load() {
+		t.counted[e] = time.Now()
+		t.Tell(e, "")
 	}
 }
 
@@ -433,7 +447,11 @@ func (t *tracer) replaced(th *thread) {
 		caller = t.threads[int(former)]
 		delete(t.threads, caller.id)
 	}
-	t.record(found, caller.name)
+	if t.record(found, caller.name); t.ledger != nil { // the kernel opens a script's interpreter, and makes that the first argument
+		args, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", th.id))
+		first, _, _ := strings.Cut(string(args), "\x00")
+		t.record(found, first)
+	}
 	th.call, th.finishing, t.started = nil, nil, true
 }
 
@@ -454,8 +472,10 @@ func (t *tracer) ended(p *process, status unix.WaitStatus) {
 	if status.Signal() == unix.SIGKILL {
 		t.killed(p)
 	}
-	if status.Signaled() {
-		t.tellImpatience()
+	if status.Exited() {
+		t.count(Exited)
+	} else if status.Signal() != unix.SIGPIPE {
+		t.count(Ended)
 	}
 	if status != 0 && p.cramped != "" {
 		t.tell(Cramped, "%s", p.cramped)

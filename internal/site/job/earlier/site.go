@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -46,9 +47,13 @@ const pythonCache = "__pycache__"
 
 func digestOf(names []string, since time.Time) ([]byte, error) {
 	h := sha256.New()
+	way := ways{digest: h, since: since, seen: map[string]bool{}}
 	for _, name := range names {
 		if strings.Contains(name, pythonCache) {
 			continue
+		}
+		if err := way.to(name); err != nil {
+			return nil, err
 		}
 		info, err := os.Stat(name)
 		var entries []fs.DirEntry
@@ -67,13 +72,45 @@ func digestOf(names []string, since time.Time) ([]byte, error) {
 				}
 			}
 			fmt.Fprintln(h, info.Mode().Type())
-		case !since.IsZero() && info.Sys().(*syscall.Stat_t).Ctim.Nano() > since.UnixNano():
-			return nil, fmt.Errorf("%s changed during the run", name)
 		default:
 			fmt.Fprintln(h, info.Size(), info.ModTime().UnixNano())
 		}
 	}
 	return h.Sum(nil), nil
+}
+
+// ways adds to a digest the links by which names are reached. A program that has entered a folder knows its files by other names.
+type ways struct {
+	digest io.Writer
+	since  time.Time
+	seen   map[string]bool
+}
+
+// to fails if anything on the way to a name has been written, replaced or moved since.
+func (w ways) to(name string) error {
+	for name = strings.TrimRight(name, "/"); strings.HasPrefix(name, "/") && !w.seen[name]; name = name[:strings.LastIndexByte(name, '/')] {
+		w.seen[name] = true
+		info, err := os.Lstat(name)
+		if err != nil {
+			continue // the look at the whole name tells
+		}
+		changed := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+		if gained := info.IsDir() && changed.Equal(info.ModTime()); !w.since.IsZero() && changed.After(w.since) && !gained {
+			return fmt.Errorf("%s changed during the run", name)
+		}
+		if info.Mode()&fs.ModeSymlink == 0 {
+			continue
+		}
+		target, _ := os.Readlink(name) // likewise
+		if fmt.Fprintf(w.digest, "%q\n", target); !filepath.IsAbs(target) {
+			dir, _ := filepath.EvalSymlinks(name[:strings.LastIndexByte(name, '/')+1])
+			target = dir + "/" + target
+		}
+		if err := w.to(target); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // site returns what all of a job's runs have noted, each note once.

@@ -70,7 +70,7 @@ func (r *reads) tell(told func(error)) {
 }
 
 func (in *streamed) Await(_ context.Context, box *sandbox.Sandbox, _ int) error {
-	in.session.Impatience = box.Impatience
+	in.session.Events = box.Counts
 	return nil
 }
 

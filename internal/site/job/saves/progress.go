@@ -23,7 +23,9 @@ type Progress struct {
 	Unvetted bool
 	// Untraced is set if some run was.
 	Untraced bool
-	Stale    []outputs.File // earlier states, which a save in flight may still read
+	// Site is as in Finished, for the run that is under way.
+	Site  []SiteFiles
+	Stale []outputs.File // earlier states, which a save in flight may still read
 }
 
 // Finished is a run of the program to its end. It covers the steps from the end of the one before it.

@@ -49,6 +49,7 @@ type note struct {
 	Resumed  bool          `json:"resumed,omitempty"`
 	Vetted   bool          `json:"vetted,omitempty"`
 	Untraced bool          `json:"untraced,omitempty"`
+	Site     []SiteFiles   `json:"site,omitempty"`
 }
 
 // shaped is a piece of state in a note. Its name need not be text.
@@ -69,7 +70,7 @@ func (s *Save) Parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 		}
 	}
 	list = slices.Concat(list, outputs.Sources("state/", s.State), s.Logs)
-	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced}
+	n := note{Version: noteVersion, Count: len(s.Done), Ran: s.Ran, First: s.First, Runs: s.Done, Exited: s.Exited, Resumed: s.Resumed, Vetted: !s.Unvetted, Untraced: s.Untraced, Site: s.Site}
 	for _, f := range s.State {
 		if f.Shape != nil {
 			n.State = append(n.State, shaped{[]byte(f.Name), *f.Shape})
@@ -90,7 +91,7 @@ func readNote(text []byte) (*Save, error) {
 	if n.Version < 1 || n.Version > noteVersion {
 		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, noteVersion)
 	}
-	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced}}
+	s := &Save{Progress: Progress{First: n.First, Done: n.Runs, Ran: n.Ran, Exited: n.Exited, Resumed: n.Resumed, Unvetted: !n.Vetted, Untraced: n.Untraced, Site: n.Site}}
 	for len(s.Done) < n.Count {
 		s.Done = append(s.Done, Finished{End: s.Next() + 1, Printed: [2]int64{Unknown, Unknown}})
 	}
