@@ -75,11 +75,15 @@ func (a *attempt) race(older *attempt) {
 // Otherwise it saves once and leaves, and the job resumes from there as an ordinary attempt.
 func (r races) stopDependant(a *attempt) {
 	switch racer := a.rival; {
-	case racer == nil || racer.id.Attempt < a.id.Attempt || !a.task.Checkpoints && racer.racesFrom+1 >= min(racer.end, r.steps(racer)):
+	case racer == nil || racer.id.Attempt < a.id.Attempt || !r.wouldSave(racer):
 	case racer.usage.GetWallS() > 0:
 		r.displace(racer)
 		racer.outlasted = true
 	default:
 		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, since it makes no saves of its own")
 	}
+}
+
+func (r races) wouldSave(racer *attempt) bool {
+	return racer.task.Checkpoints || racer.racesFrom+1 < min(racer.end, r.steps(racer))
 }

@@ -182,6 +182,10 @@ func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {
 	if resp := fast.until("it is told", req, func(r *api.SyncResponse) bool { return len(r.Displace)+len(r.Stop) > 0 }); len(resp.Stop) > 0 {
 		t.Fatal("its work was thrown away")
 	}
+	s.depose()
+	s.elect()
+	asked := fast.seq
+	fast.until("a new leader says so too", req, func(r *api.SyncResponse) bool { return len(r.Displace) > 0 && r.Seq > asked })
 	left := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 1, SaveSerial: 1, NextStep: 2, SavedS: 0.01}}}}
 	next := fast.until("the job is bound again", left, func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
 	if next.Race != nil || len(next.Resume) != 2 || next.Resume[0].Attempt != b.Id.Attempt || next.Resume[1].SavedS > next.Resume[0].SavedS {
