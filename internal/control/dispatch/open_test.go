@@ -1,0 +1,27 @@
+package dispatch
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/health"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func TestWhyDoesNotBlameTheInputsOfAJobThatHasNone(t *testing.T) {
+	s, _ := schedule.New(schedule.Config{Lease: 1, HalfLife: 1}, nil)
+	loadingItsSave := &attempt{pilot: &pilot{site: &site{}}, phase: api.Held_PHASE_FETCHING, stalled: true}
+	why := (&reconciler{stocks: s.Stocks(), health: &health.Grid{}}).whyRunning(loadingItsSave)
+	bugtest.Shows(t, strings.Contains(why, "inputs") && !strings.Contains(why, "save"), "1222: a wait for the last save is put down to the inputs", why)
+}
+
+func TestARecallOfOtherFilesExcusesNoStall(t *testing.T) {
+	r := &reconciler{
+		generation: &generation{}, health: &health.Grid{}, backlog: &backlog{}, caches: &caches{}, tapeUntil: 1,
+		pilots: map[uint64]*pilot{1: {enrolled: true}}, attempts: map[schedule.AttemptID]*attempt{{}: {stalled: true}},
+	}
+	cause, sound := r.stuck() // no cache has said that any of its files is delayed
+	bugtest.Shows(t, sound, "2560: any recall from tape turns a stall into a warning", cause)
+}

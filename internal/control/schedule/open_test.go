@@ -1,0 +1,25 @@
+package schedule
+
+import (
+	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func TestJobsForPilotsThatHaveLeftHideNoSmallerOnes(t *testing.T) {
+	g := newRig(t, Config{Window: 16})
+	needing := func(memory int64) Job { return Job{Needs: Needs{Resources: Resources{Memory: memory}}} }
+	large := g.join(Machine{Resources: Resources{Cores: 1, Memory: gib + 2000}, Region: "a"})
+	for i := range int64(300) {
+		g.submit(Task{User: "u"}, needing(2*gib+i))
+	}
+	g.submit(Task{User: "u"}, many(2000, needing(gib+1001))...)
+	g.match()
+	g.RemovePilot(large)
+	g.join(Machine{Resources: Resources{Cores: 1, Memory: gib + 1000}, Region: "a"})
+	g.submit(Task{User: "u"}, many(2000, needing(gib+1002))...)
+	g.submit(Task{User: "u"}, many(2000, needing(gib+1000))...)
+	g.Advance(10 * lease)
+	bound := g.match()
+	bugtest.Shows(t, len(bound) == 0, "1443: the jobs that fit the new pilot never enter the window", bound)
+}
