@@ -8,6 +8,6 @@
 
 **Fix.** Both now say so, but the counting is unchanged, and the summary still calls such a file a step. I worked out how to count ranges, and did not build it. Only pilots know how many ranges a file has, so a job that failed for having too many bad ones would count as one step, and all 25 would be left out.
 
-**Test.** None shows a change.
+**Test.** `TestTwoRangesOfOneFileThatAreLeftOut` is expected to fail.
 
 **Cost.** None.
