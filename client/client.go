@@ -94,7 +94,7 @@ func Over(dialer *dial.Dialer, matchmakers func() []string) *Client {
 	}
 	shared.stores = storeclient.New(&http.Client{Transport: shared.bulk}, shared.directory.Load)
 	shared.stores.GiveUpAfter = DefaultPatience
-	return shared.client("", DefaultPatience)
+	return (&Client{connections: shared}).client("", DefaultPatience)
 }
 
 // As returns a client for another token that shares c's connections.
@@ -118,8 +118,10 @@ func (c *Client) note(sentences ...string) {
 	}
 }
 
-func (s *connections) client(token string, patience time.Duration) *Client {
-	c := &Client{connections: s, token: token, patience: patience}
+// client returns a copy of c, with all its options, that calls with this token and patience.
+func (c *Client) client(token string, patience time.Duration) *Client {
+	c = new(*c)
+	c.token, c.patience = token, patience
 	web, url, option := c.Connect()
 	c.Tasks = api.NewTasksClient(web, url, option)
 	c.Datasets = api.NewDatasetsClient(web, url, option)
@@ -127,7 +129,7 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(s.notingUnkept))
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(c.notingUnkept))
 	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }

@@ -34,7 +34,7 @@ func (c *Client) outdated(ctx context.Context, task uint64, asked ...string) (wa
 		}
 		warnings = append(warnings, fmt.Sprintf("the key belongs to task %d, which has %s, and %s: use another key to run anew", task, ref, now))
 	}
-	for _, ref := range shown.GetSpec().GetDatasets() {
+	for _, ref := range datasetsOf(shown.GetSpec()) {
 		compare(ref, func(name string) (uint32, error) {
 			resp, err := c.Datasets.ShowDataset(ctx, &api.ShowDatasetRequest{Name: name, From: 1}) // from 0 it would ask about warmth
 			return resp.GetDataset().GetVersion(), err
@@ -48,6 +48,17 @@ func (c *Client) outdated(ctx context.Context, task uint64, asked ...string) (wa
 		return version, err
 	})
 	return warnings
+}
+
+// datasetsOf lists those that a task runs over, and those of its second inputs.
+func datasetsOf(spec *api.TaskSpec) []string {
+	refs := slices.Clone(spec.GetDatasets())
+	for _, in := range spec.SecondInputs() {
+		if in.GetTask() == 0 && !slices.Contains(refs, in.GetDataset()) {
+			refs = append(refs, in.GetDataset())
+		}
+	}
+	return refs
 }
 
 // unversioned warns of a repeated request whose listed jobs name inputs, which need not be in a dataset whose version could be compared.

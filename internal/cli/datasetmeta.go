@@ -2,7 +2,9 @@ package cli
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -11,12 +13,17 @@ import (
 	"example.org/tess/client"
 )
 
+var furtherKey = regexp.MustCompile(`=.*,[\w.-]+=([^=]|$)`)
+
 // metaFlag adds --meta, and returns what has a client give that to the datasets that it adds.
 func metaFlag(cmd *cobra.Command) func(*client.Client) (*client.Client, error) {
 	var typed settings
 	cmd.Flags().Var((*list)(&typed), "meta", "keep `K=V` with this version, which jobs get as {meta.K}; may repeat (at most 8KiB in all)")
 	return func(c *client.Client) (*client.Client, error) {
 		for i, text := range typed {
+			if furtherKey.MatchString(text) {
+				return nil, usageError{fmt.Errorf("--meta %q could be one key or several: repeat --meta for each, or put a space after a comma that is part of the value", text)}
+			}
 			if key, value, found := strings.Cut(text, "="); found {
 				typed[i] = strings.TrimSpace(key) + "=" + strings.TrimSpace(value)
 			}

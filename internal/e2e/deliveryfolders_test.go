@@ -4,6 +4,8 @@ import (
 	"errors"
 	"os"
 	"testing"
+
+	"example.org/tess/api"
 )
 
 func TestNothingIsDeliveredUnderAnEmptyMountPoint(t *testing.T) {
@@ -35,4 +37,27 @@ func TestExportVouchesOnlyForWhatTheFolderHolds(t *testing.T) {
 	g.says(1, "2 jobs delivered to disk:/short, which lacks 1", "export", task, "disk:short")
 	must(0, os.Remove(g.disk+"/whole/1/run"))
 	g.says(1, "2 jobs delivered to disk:/whole, which lacks 1", "export", task, "disk:whole")
+}
+
+func TestTheWayToOnlyCopiesCannotBeRemoved(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 3)
+	g.amend(func(l *api.Layout) { l.Destinations[0].Stores, l.Destinations[0].Durable = []string{"store-0"}, true })
+	task := g.submit(someFiles, "--wait", "--deliver", "disk:skim", "--drop-copies")
+	g.says(1, "only copy", "admin", "node", "drain", "store-0")
+	renamed := &api.ApplyRequest{Layout: must(g.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetLayout()}
+	renamed.Layout.Destinations[0].Name = "eos"
+	if _, err := g.Admin.Admin.Apply(t.Context(), renamed); err == nil {
+		t.Error("the destination has been renamed")
+	}
+	g.Run("rm", task)
+	must(g.Admin.Admin.Apply(t.Context(), renamed))
+}
+
+func TestADryRunShowsTheDestinationAndTheExpiry(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 2)
+	for _, words := range []string{"disk:/skim", "30 days"} {
+		g.says(0, words, "submit", "--dry-run", "--deliver", "disk:skim", "--keep", "30d", "--", "true")
+	}
 }

@@ -38,7 +38,9 @@ type lead struct {
 
 // checkKnownFolders refuses a listing that lacks a folder in which the catalogue has files.
 func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l originListing, in scope) error {
-	origins = slices.DeleteFunc(slices.Clone(origins), (*api.Node).GetDraining)
+	if staying := slices.DeleteFunc(slices.Clone(origins), (*api.Node).GetDraining); len(staying) > 0 {
+		origins = staying
+	}
 	leads, err := ls.findLeads(ctx, origins, l, in)
 	if len(leads) == 0 || err != nil {
 		return err
@@ -74,7 +76,7 @@ func (ls *lister) checkKnownFolders(ctx context.Context, origins []*api.Node, l 
 	return nil
 }
 
-// findLeads returns one for each origin and folder, a wanted one if there is any. A file that no origin has been seen with may be at any.
+// findLeads returns one for each origin and folder, a wanted one if there is any. A file that none of these origins has been seen with may be at any.
 func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originListing, in scope) (map[copyAt]lead, error) {
 	listed := sync.OnceValue(func() map[string][]string { // most folders are new to the catalogue
 		at := make(map[string][]string, len(l.files))
@@ -86,10 +88,11 @@ func (ls *lister) findLeads(ctx context.Context, origins []*api.Node, l originLi
 	leads := map[copyAt]lead{}
 	consider := func(name string, known catalog.Copies) error {
 		listedAt := listed()
+		placed := slices.ContainsFunc(origins, func(n *api.Node) bool { return slices.Contains(known.Seen, n.GetName()) })
 		for _, n := range origins {
 			origin, folder := n.GetName(), path.Dir(name)
 			seen := slices.Contains(known.Seen, origin)
-			anywhere := len(known.Seen)+len(known.Gone)+len(listedAt[name]) == 0
+			anywhere := !placed && len(known.Gone)+len(listedAt[name]) == 0
 			earlier, led := leads[copyAt{origin, folder}]
 			if !seen && !anywhere || slices.Contains(listedAt[name], origin) || earlier.wanted && earlier.seen {
 				continue

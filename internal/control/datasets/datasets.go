@@ -234,9 +234,13 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 	svc.rights.RLock()
 	defer svc.rights.RUnlock()
 	h, err := frontend.Read(ctx, svc.Front, func(r pebble.Reader) (*catalog.Header, error) {
-		return catalog.FindToRemove(r, req.GetName(), req.GetKey())
+		h, err := catalog.FindToRemove(r, req.GetName(), req.GetKey())
+		if err = cmp.Or(err, caller.CheckOwns(h)); err != nil || h.GetRemoved() {
+			return h, err
+		}
+		return h, svc.checkUnawaited(r, h)
 	})
-	if err = cmp.Or(err, caller.CheckOwns(h)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	// The queue knows nothing of groups, so a colleague has an admin's word for this one version.
@@ -244,6 +248,21 @@ func (svc *Service) RemoveDataset(ctx context.Context, req *api.RemoveDatasetReq
 		Name: h.Ref(), Key: req.GetKey(), User: caller.GetUser(), Admin: true,
 	}}})
 	return result.Dataset, err
+}
+
+// checkUnawaited refuses to remove a second input of a task that has yet to start, and reads the dataset's list of files then.
+func (svc *Service) checkUnawaited(r pebble.Reader, h *catalog.Header) error {
+	for _, task := range svc.Front.Queue.Awaiting() {
+		v, err := queue.Read(r, task)
+		switch {
+		case errors.Is(err, record.ErrNotFound):
+		case err != nil:
+			return err
+		case slices.ContainsFunc(v.Info.GetSpec().SecondInputs(), func(in *api.SecondInput) bool { return in.GetDataset() == h.Ref() }):
+			return record.Refuse(record.ErrTooEarly, "task %d has yet to start, and needs the dataset %s: wait for it, or have it cancelled", task, h.Ref())
+		}
+	}
+	return nil
 }
 
 // MaySee reports whether the caller may read a dataset.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -138,8 +139,24 @@ func originError(origin *api.Node, err error) error {
 	}
 }
 
+// answeredBy takes no answer from another server that has come to have the address. Each has its name in its certificate.
+type answeredBy struct {
+	connect.HTTPClient
+	name string
+}
+
+func (a answeredBy) Do(req *http.Request) (*http.Response, error) {
+	resp, err := a.HTTPClient.Do(req)
+	if err != nil {
+		return nil, err
+	} else if err := liveness.CheckName(resp, a.name); err != nil && resp.TLS.PeerCertificates[0].Subject.CommonName != "" {
+		return nil, errors.Join(err, resp.Body.Close())
+	}
+	return resp, nil
+}
+
 func (svc *Service) archiveAt(origin *api.Node) api.ArchiveClient {
-	return api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)) // which would take a quarter of a listing's time
+	return api.NewArchiveClient(answeredBy{svc.origins, origin.GetName()}, "https://"+origin.GetAddress(), connect.WithAcceptCompression("gzip", nil, nil)) // which would take a quarter of a listing's time
 }
 
 // listOrigin goes on for as long as the origin makes progress, and tells grow of what it gathers. It also returns what came before an error.

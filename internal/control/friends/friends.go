@@ -20,8 +20,38 @@ type Candidate struct {
 	From   *api.File // the one input that it was made from, if that is known
 	Doubt  string    // or else why not
 	Labels map[string]string
+	Among  Stems // of its job's inputs, if From is not known
 
 	pairedWith *api.File
+}
+
+// Stems are the names of some files, without folders and extensions.
+type Stems map[string]bool
+
+// Add takes a file's path.
+func (s Stems) Add(name string) { s[strings.TrimSuffix(path.Base(name), path.Ext(name))] = true }
+
+// separate reports whether two files are named after different ones.
+func (s Stems) separate(a, b *api.File) bool {
+	x, y := s.of(a), s.of(b)
+	return x != "" && y != "" && x != y
+}
+
+// of returns the longest that a file's name has between separators, or nothing.
+func (s Stems) of(f *api.File) (longest string) {
+	name, starts := path.Base(f.GetPath())+".", []int{0}
+	for end := 0; end < len(name) && len(s) > 0; end++ {
+		if !strings.Contains(separators, name[end:end+1]) {
+			continue
+		}
+		for _, start := range starts {
+			if end-start > len(longest) && s[name[start:end]] {
+				longest = name[start:end]
+			}
+		}
+		starts = append(starts, end+1)
+	}
+	return longest
 }
 
 // A Set is the files of one --friend.
@@ -58,7 +88,8 @@ func identify(f *api.File) identity {
 // runOf is the same for the outputs that one run of a program left in one folder.
 func runOf(f *api.File) identity { return identity{object: f.GetObject(), path: path.Dir(f.GetPath())} }
 
-// Outputs pairs each with the input that it was made from, or else with an input that was made beside it.
+// Outputs pairs each with the input that it was made from, or else with an input that was made beside it,
+// unless their names say that they come from different inputs of that job.
 func Outputs(outputs []*Candidate) *Set {
 	s := &Set{byKey: map[key][]*Candidate{}}
 	for _, c := range outputs {
@@ -116,7 +147,7 @@ func (s *Set) keys(input *api.File) (keys []key) {
 func (s *Set) Pair(input *api.File, labels map[string]string) (*api.File, error) {
 	for _, k := range s.keys(input) {
 		fit := slices.DeleteFunc(slices.Clone(s.byKey[k]), func(c *Candidate) bool {
-			return !s.named && identify(c.File) == identify(input) || differ(c.Labels, labels)
+			return !s.named && identify(c.File) == identify(input) || differ(c.Labels, labels) || c.Among.separate(c.File, input)
 		})
 		switch {
 		case len(fit) == 0:

@@ -97,17 +97,12 @@ func (c Chain) Undelivered(d *Delivery, from uint32, fn func(v *View, job uint32
 	return nil
 }
 
-// JobOfObject says which job's output an object is, if any's. The task may be a retry.
-func JobOfObject(object string) (task uint64, job uint32, isOutput bool) {
-	n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &job) // n tells
-	return task, job, n == 2
-}
-
 // Whereabouts says at which destination an object is, if its copies have been dropped and it has not been removed.
 func Whereabouts(r pebble.Reader, object string) (*api.WhereaboutsResponse, error) {
+	var task uint64
+	var number uint32
 	nowhere, h := &api.WhereaboutsResponse{}, &History{}
-	task, number, isOutput := JobOfObject(object)
-	if !isOutput {
+	if n, _ := fmt.Sscanf(object, "task/%d/%d/", &task, &number); n < 2 {
 		return nowhere, nil
 	}
 	_, err := record.Get(r, jobsKey(task).U32(number), h)

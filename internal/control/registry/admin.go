@@ -27,14 +27,16 @@ func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyR
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("a shared budget needs every matchmaker to be of release 0.7 or later: upgrade them first"))
 	}
 	resp := new(api.ApplyResponse)
-	_, err := s.change(ctx, func(s *State) error {
+	_, err := s.change(ctx, func(next *State) error {
 		if req.DryRun {
-			s = proto.CloneOf(s)
+			next = proto.CloneOf(next)
 		}
-		before := s.Directory.Layout
-		err := s.setLayout(req.Layout)
-		resp.Changes = describeChanges(before, s.Directory.Layout)
-		return err
+		before := proto.CloneOf(next.Directory)
+		if err := next.setLayout(req.Layout); err != nil {
+			return err
+		}
+		resp.Changes = describeChanges(before.Layout, next.Directory.Layout)
+		return s.keepsOnlyCopies(before, next.Directory, "")
 	})
 	return resp, err
 }
@@ -119,6 +121,9 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		}
 		if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE {
 			if err := s.storeMayLeave(state.Directory, next.Directory, target, removing); err != nil {
+				return err
+			}
+			if err := s.keepsOnlyCopies(next.Directory, next.Directory, target.Name); err != nil {
 				return err
 			}
 		}

@@ -114,7 +114,7 @@ func outputsOf(task uint64, job uint32) string { return fmt.Sprintf("%d.%d", tas
 // goes by its bytes, and also by its path, since it may have been mended and added again.
 func (d *descent) noteFile(task uint64, f *api.File, labels string) error {
 	by, place := reader{task, d.source, f.GetPath()}, reading{labels: labels, object: f.GetObject(), path: f.GetPath()}
-	if maker, job, isOutput := queue.JobOfObject(f.GetObject()); isOutput {
+	if maker, job := f.Maker(); maker != 0 {
 		chain, err := d.chain(maker)
 		if chain != nil {
 			maker = chain[0].ID

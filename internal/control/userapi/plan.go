@@ -115,11 +115,14 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 	}
 	defer leave()
 	return frontend.Read(ctx, svc.front, func(r pebble.Reader) (*api.PlanResponse, error) {
-		info := &queue.Info{User: auth.Caller(ctx).GetName(), Spec: frozen}
+		info := &queue.Info{User: auth.Caller(ctx).GetName(), Groups: auth.Caller(ctx).GetGroups(), Spec: frozen}
 		if err := svc.delivery.Arrange(ctx, r, info); err != nil {
 			return nil, err
 		}
 		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, svc.Datasets.NewWarmth(), map[uint64]uint64{}
+		if resp.KeepS = float64(info.GetKeepMs()) / 1000; info.GetDelivery() != nil {
+			resp.DeliversTo = info.GetDelivery().To()
+		}
 		var first *queue.Plan
 		t := &draft{info: info, r: r, leave: leave}
 		take := t.checkInputs

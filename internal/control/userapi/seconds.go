@@ -137,6 +137,7 @@ func (svc *Service) secondFiles(ctx context.Context, t *draft, in *api.SecondInp
 func friendSet(r pebble.Reader, user string, files []*api.File) (_ *friends.Set, err error) {
 	all, views := make([]*friends.Candidate, len(files)), map[uint64]*queue.View{}
 	var job *queue.Job
+	var stems friends.Stems
 	for i, f := range files {
 		all[i] = &friends.Candidate{File: f}
 		task, number := f.Maker()
@@ -148,9 +149,16 @@ func friendSet(r pebble.Reader, user string, files []*api.File) (_ *friends.Set,
 		}
 		if err == nil && (job == nil || job.Task.ID != task || job.Number != number) {
 			job, err = views[task].Job(number)
+			stems = nil
 		}
 		if err == nil {
 			err = trace(r, job, all[i])
+		}
+		if err == nil && all[i].From == nil && len(job.Files) > 1 {
+			if stems == nil {
+				stems, err = stemsOf(r, job.Files)
+			}
+			all[i].Among = stems
 		}
 		if err != nil {
 			return nil, err
@@ -163,6 +171,18 @@ func friendSet(r pebble.Reader, user string, files []*api.File) (_ *friends.Set,
 		}), nil
 	}
 	return friends.Outputs(all), nil
+}
+
+func stemsOf(r pebble.Reader, files []uint64) (friends.Stems, error) {
+	stems := friends.Stems{}
+	for _, id := range files {
+		f, err := catalog.File(r, id)
+		if err != nil {
+			return nil, err
+		}
+		stems.Add(f.GetPath())
+	}
+	return stems, nil
 }
 
 // trace says which input of its job an output was made from.

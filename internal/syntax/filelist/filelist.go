@@ -46,7 +46,7 @@ func Read(r io.Reader) (*List, error) {
 	if err != nil {
 		return nil, err
 	}
-	list, seen := &List{}, map[string]*api.File{}
+	list, seen, replicas := &List{}, map[string]*api.File{}, map[string]string{}
 	for line, err := range textfile.Lines(r) {
 		if err != nil {
 			return nil, err
@@ -54,7 +54,7 @@ func Read(r io.Reader) (*List, error) {
 		if strings.HasPrefix(line.Text, "#") {
 			continue
 		}
-		if err := list.add(line.Text, seen); err != nil {
+		if err := list.add(line.Text, seen, replicas); err != nil {
 			return nil, fmt.Errorf("line %d: %w", line.Number, err)
 		}
 	}
@@ -78,7 +78,7 @@ func uncompressed(r io.Reader) (io.Reader, error) {
 	return buffered, nil
 }
 
-func (l *List) add(text string, seen map[string]*api.File) error {
+func (l *List) add(text string, seen map[string]*api.File, replicas map[string]string) error {
 	fields := strings.Split(text, "\t")
 	for i := range fields {
 		fields[i] = strings.TrimSpace(fields[i])
@@ -109,6 +109,13 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 	name = path.Clean(strings.TrimLeft(name, "/"))
 	if name == ".." || strings.HasPrefix(name, "../") {
 		return fmt.Errorf("%s leaves the archive", name)
+	}
+	if len(fields) > rucioPath {
+		id := fields[rucioScope] + ":" + fields[rucioName]
+		if other, found := replicas[id]; found && other != name {
+			return fmt.Errorf("%s is at both %s and %s, and would count twice: keep only the replicas that the archive has under one path", id, other, name)
+		}
+		replicas[id] = strings.Clone(name)
 	}
 	sized := len(strings.SplitN(text, "\t", 2)) == 2
 	if sized && len(l.Paths) > 0 || !sized && len(l.Files) > 0 {
