@@ -459,8 +459,8 @@ func TestTheLogMovesToStoresThatStay(t *testing.T) {
 	}
 }
 
-// A backup of any release will do, once the grid has been upgraded. Until then the stores have no log, and the backup is all there is.
-func testOldBackups(t *testing.T, old string) {
+// A backup of any release will do, once the grid has been upgraded. If that release kept no log on the stores, the backup is all there is.
+func testOldBackups(t *testing.T, old string, keptLog bool) {
 	t.Parallel()
 	g := foundLegacy(t, old)
 	g.Run("admin", "backup", "old")
@@ -479,7 +479,11 @@ func testOldBackups(t *testing.T, old string) {
 		}
 	}
 	restoreFrom(t, now, backup)
-	refuses(t, now, "no task", "status", forgotten)
+	if keptLog {
+		now.Run("wait", forgotten)
+	} else {
+		refuses(t, now, "no task", "status", forgotten)
+	}
 	kept := now.Run("submit", "--name", "precious", "--wait", "--", "true")
 	if must(strconv.Atoi(kept)) <= must(strconv.Atoi(forgotten)) {
 		t.Errorf("task %s came after task %s", kept, forgotten)

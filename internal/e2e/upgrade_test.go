@@ -21,7 +21,7 @@ import (
 )
 
 // The commits whose stored state every later build must open. The servers of the last may also run beside this build's.
-const release04, release05, release06 = "5283ddd", "dfe7d0b", "e196230a"
+const release04, release05, release06, release07 = "5283ddd", "dfe7d0b", "e196230a", "5851f63e"
 
 // buildRelease builds one from the repository's history, since a stored grid's certificates would expire.
 func buildRelease(t *testing.T, commit string) string {
@@ -95,10 +95,11 @@ func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
 func TestUpgradeFromRelease04(t *testing.T) { testUpgrade(t, release04) }
 func TestUpgradeFromRelease05(t *testing.T) { testUpgrade(t, release05) }
 func TestUpgradeFromRelease06(t *testing.T) { testUpgrade(t, release06) }
+func TestUpgradeFromRelease07(t *testing.T) { testUpgrade(t, release07) }
 
 func testUpgrade(t *testing.T, commit string) {
 	t.Parallel()
-	old := buildRelease(t, commit)
+	old, before06 := buildRelease(t, commit), commit == release04 || commit == release05
 
 	t.Run("after a crash of the whole grid", func(t *testing.T) {
 		t.Parallel()
@@ -149,7 +150,7 @@ func testUpgrade(t *testing.T, commit string) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 
-		if commit != release06 { // only that one recorded whose rules a task has
+		if before06 { // which did not record whose rules a task has
 			now.Eventually("the doubtful task is held", func() bool { return status(t, now, doubtful).GetHeld() == 1 })
 			now.Run("release", doubtful)
 		}
@@ -171,13 +172,13 @@ func testUpgrade(t *testing.T, commit string) {
 		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
-	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old) })
+	t.Run("its backups are restored", func(t *testing.T) { testOldBackups(t, old, commit == release07) })
 
 	if commit == release05 {
 		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
 	}
 
-	if commit != release06 {
+	if before06 {
 		t.Run("its servers, pilots and clients are refused", func(t *testing.T) { testOldPeers(t, old) })
 		return
 	}
