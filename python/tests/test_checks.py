@@ -289,8 +289,9 @@ for counting in (
     CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
 STILL_OPEN = {  # 1336 and 2062, 2062, and 2065
     "the order of a set that only a rare event shows": (
-        "fn = lambda events: float(np.where(rare(events), ord(next(iter(set('abcdefghijklmnop')))), 0).sum())\n"
-        "after = lambda task: print(ord(next(iter(set('abcdefghijklmnop')))) == task.result() and 'alike' or 'gave')",
+        "from zlib import crc32\n"
+        "fn = lambda events: float(np.where(rare(events), crc32(''.join(set('abcdefgh')).encode()), 0).sum())\n"
+        "after = lambda task: print('alike' if crc32(''.join(set('abcdefgh')).encode()) == task.result() else 'gave')",
         "refused|^alike",
     ),
     "a setting that no variable holds": (
