@@ -64,6 +64,7 @@ func TestWhatAWrapperDoesAfterAProgramThatStaysUpIsDoneForEachStep(t *testing.T)
 		`sh loop & wait; echo post >>out`:                                                   each,
 		`mkfifo p; sed s/started/post/ p | sort -o last & sh loop >p; wait; cat last >>out`: each,
 		"set -e; . /dev/null\nsh loop \"$1\" 2>&1\n":                                        once,
+		`sh loop && echo post >>out; exit $?`:                                               each,
 		`sh loop || exit 3`:                                                                 once,
 		`exec sh loop; echo post >>out`:                                                     once,
 	} {

@@ -67,14 +67,6 @@ func CheckStaying(words, placeholders []string) error {
 			return err
 		}
 	}
-	// Any other program that stays up is known by the placeholders that it is given. The pilot sees to a pipe behind it.
-	takesStep := func(node syntax.Node) bool {
-		call, ok := node.(*syntax.CallExpr)
-		return ok && len(call.Args) > 0 && call.Args[0].Lit() != ":" && unfilled(source(script, call), "") != nil
-	}
-	if count(file, takesStep) > (ending{counts: takesStep, pipes: true}).of(file.Stmts) {
-		return errors.New("what follows the program that is given each step does not run for each step")
-	}
 	return nil
 }
 
@@ -114,7 +106,6 @@ func isStay(node syntax.Node) bool {
 // An ending finds the commands of some kind that are the last thing that a script does, unless they fail.
 type ending struct {
 	counts func(syntax.Node) bool
-	pipes  bool // all of a pipeline is last
 }
 
 func (e ending) of(statements []*syntax.Stmt) (n int) {
@@ -123,7 +114,7 @@ func (e ending) of(statements []*syntax.Stmt) (n int) {
 	}
 	switch last := statements[len(statements)-1].Cmd.(type) {
 	case *syntax.BinaryCmd:
-		if last.Op == syntax.OrStmt || e.pipes && last.Op != syntax.AndStmt {
+		if last.Op == syntax.OrStmt {
 			n = e.of([]*syntax.Stmt{last.X})
 		}
 		return n + e.of([]*syntax.Stmt{last.Y})
