@@ -150,7 +150,6 @@ func TestRenamesAreDurable(t *testing.T) {
 		`internal/data/(blockstore/index|cache/stats|origin/trees)\.go`, `client/partial\.go`, // what is lost is made again
 		`internal/site/factory/factory\.go`, // a pilot's log
 		`internal/platform/dirlock/`,        // a lock ends with its holder
-		`internal/data/checkpoint/`,
 	}, "|") + `)`)
 	renames := regexp.MustCompile(`^(os|unix|syscall)\.Rename$|^renameio\.`)
 	for _, p := range listModule(t).packages(t, ``) {

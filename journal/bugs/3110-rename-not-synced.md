@@ -12,4 +12,6 @@ A file system that cannot sync a folder is not refused, since nothing more can b
 **Test.** `durable.TestWhatWasWrittenOutlastsAPowerCut` keeps only the bytes and names that were synced, and reads the file from those. That is a model of a power cut, and no real one was made.
 `TestRenamesAreDurable` forbids other renames, but for a list of those whose loss costs nothing.
 
-**Cost.** One more sync for each such write.
+`checkpoint.TestASaveAndItsNameAreOnDiskBeforeTheLastIsDeleted` covers saves, and the parts and parked outputs, which had not been synced at all.
+
+**Cost.** One more sync for each such write, and two for each part.
