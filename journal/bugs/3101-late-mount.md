@@ -13,8 +13,8 @@
 - A disk whose path comes to lead elsewhere gives no more receipts. The store opens what is there now, and copies to it what only the old folder has. Going on in the hidden folder was rejected: the next start would lose all of it.
 - A server whose `--dir` gives way to another folder with its identity starts again. A store first copies its objects there.
 
-A server has nowhere to note its own folder's mount. One that starts on an empty `--dir` with `--join`, and is stopped before the mount, leaves what it took under the mount point. To the grid that is a disk that was put back.
+A server has nowhere to note its own folder's mount, which left [4061](4061-unmounted-own-folder.md).
 
 **Test.** `TestAStoreLeavesAloneTheDiskThatIsMountedOverIt` (1 of 40 objects was left without the fix), `TestAPackThatIsPutBackIsNotReplaced`, `TestADiskThatComesAndGoesKeepsEveryObject`, `TestNothingIsWrittenWhereADiskIsNotMounted` and `TestServersTakeUpTheirOwnFoldersWhenThoseComeLate`.
 
-**Cost.** Two `stat` calls for each group of writes, and two more `openat` for each pack that is opened. Speed is not measured. New files: `disk` on each further disk, and `disks-v1/` in the store's folder. Servers need `/proc`, and `objects/packs` may not be a link that leads out of `objects`.
+**Cost.** Two `stat` calls for each group of writes. Speed is not measured. New files: `disk` on each further disk, and `disks-v1/` in the store's folder. Servers need `/proc`.

@@ -73,14 +73,16 @@ func (o *office) list(nodes []*api.Node) {
 	o.choose()
 }
 
-// zones puts each store with its region, or at the centre with its site. Two must be left when one is lost,
-// so where they would be too few, or the centre has one site, each store stands alone.
+// zones puts each store with its region, or at the centre with its site. Beside two central sites, all regions are one zone.
+// Two must be left when one is lost, so where they would be too few, or the centre has one site, each store stands alone.
 func zones(nodes []*api.Node) map[string]string {
 	centralSites := placement.Apart(placement.AtHome(nodes, placement.Centre))
 	zones, alone, distinct := map[string]string{}, map[string]string{}, map[string]bool{}
 	for _, n := range nodes {
 		alone[n.Name] = "store " + n.Name
 		switch {
+		case n.Region != placement.Centre && centralSites:
+			zones[n.Name] = "regions"
 		case n.Region != placement.Centre:
 			zones[n.Name] = "region " + n.Region
 		case centralSites && n.Site != "":

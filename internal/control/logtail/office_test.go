@@ -110,7 +110,13 @@ func TestRegionalStoresKeepTheLogOnlyWhileCentralOnesAreAway(t *testing.T) {
 }
 
 func TestASmallGroupDoesWithoutARegionSinceItNeverCountsOnThatAlone(t *testing.T) {
-	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: "r"}}
+	testDoesWithout(t, "r")
+}
+
+func TestASmallGroupDoesWithoutTwoRegions(t *testing.T) { testDoesWithout(t, "other") }
+
+func testDoesWithout(t *testing.T, region string) {
+	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: region}}
 	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, true)
 	o.list(nodes)
 	turn := func(held uint64, up, down string) {

@@ -25,7 +25,7 @@ func describeLost(lost []storeclient.ID) (lines []string) {
 		jobs[task] = append(jobs[task], job)
 	}
 	for _, task := range tasks[:min(len(tasks), mostTasks)] {
-		lines = append(lines, fmt.Sprintf("task %s has lost the outputs of %d of its jobs, which no store has: %s. Bring back a store's old disk, or `tess rm` those jobs and run them again",
+		lines = append(lines, fmt.Sprintf("task %s has lost the outputs of %d of its jobs, which no store has: %s. Bring back a store's old disk or a folder that a mount has hidden, or `tess rm` those jobs and run them again",
 			task, len(jobs[task]), some(jobs[task])))
 	}
 	if len(tasks) > mostTasks {

@@ -36,13 +36,15 @@ func TestRepairAndDroppingAgree(t *testing.T) {
 			n.Region = []string{"r0", "r1"}[random.IntN(2)]
 		}
 		p, holders := Of(d), d.GetNodes()[:1+random.IntN(len(sites))]
-		keepers := p.Keepers(holders, Centre, object)
-		if len(keepers) != min(len(holders), p.Copies) || Apart(keepers) != Apart(holders) {
-			t.Fatalf("%v of %v keep %s", keepers, holders, object)
-		}
-		for _, n := range holders {
-			if kept := Among(keepers, n); Surplus(d, n.GetName(), names(keepers)) == kept || p.Adds(keepers, n) {
-				t.Fatalf("%v of %v keep %s, and the rules differ on %v", keepers, holders, object, n)
+		for _, home := range []string{Centre, "r0", "r1"} {
+			keepers := p.Keepers(holders, home, object)
+			if len(keepers) != min(len(holders), p.Copies) || Apart(keepers) != Apart(holders) {
+				t.Fatalf("%v of %v keep %s", keepers, holders, object)
+			}
+			for _, n := range holders {
+				if kept := Among(keepers, n); Surplus(d, n.GetName(), names(keepers)) == kept || p.Adds(keepers, n) {
+					t.Fatalf("%v of %v keep %s, and the rules differ on %v", keepers, holders, object, n)
+				}
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -52,4 +53,24 @@ func TestNothingIsWrittenWhereADiskIsNotMounted(t *testing.T) {
 	r.awaitProblem(false)
 	r.other.stop()
 	r.mustRead(r.all)
+}
+
+func TestOutputsOutliveTwoStoresFoldersComingLateAcrossARestart(t *testing.T) {
+	t.Parallel()
+	g, aside := newGrid(t, Config{}, "s0", "s1"), waittest.QuietDir(t)
+	for _, s := range g.stores {
+		s.stop()
+		check(t, os.Rename(s.Dir, filepath.Join(aside, s.Name)))
+		g.start(s)
+	}
+	stored := g.putMany(1, 1)[0]
+	for _, s := range g.stores {
+		s.stop()
+		check(t, errors.Join(os.Rename(s.Dir, filepath.Join(aside, s.Name+".hidden")), os.Rename(filepath.Join(aside, s.Name), s.Dir)))
+	}
+	for _, s := range g.stores {
+		g.start(s)
+	}
+	n := len(g.holders(stored))
+	bugtest.Shows(t, n == 0, "4061: both copies are hidden under the mounts", n)
 }

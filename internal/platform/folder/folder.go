@@ -14,28 +14,26 @@ import (
 // ErrMoved says that a Folder's path now leads to another folder, or to none.
 var ErrMoved = errors.New("is no longer the folder that was opened: a disk has been mounted, unmounted or emptied")
 
-// A Folder is an open folder. The methods of its Root take names within it.
+// A Folder is an open folder. Unlike an os.Root, it follows links that lead out of it.
 type Folder struct {
-	*os.Root
 	dir *os.File
 	via string // leads to dir while that is open
 }
 
 // Open opens a folder that exists.
 func Open(path string) (*Folder, error) {
-	root, err := os.OpenRoot(filepath.Clean(path))
+	dir, err := os.OpenFile(filepath.Clean(path), os.O_RDONLY|syscall.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
-	dir, err := root.Open(".")
-	if err != nil {
-		return nil, errors.Join(err, root.Close())
-	}
-	return &Folder{root, dir, pathTo(dir)}, nil
+	return &Folder{dir, pathTo(dir)}, nil
 }
 
+// Name is the path at which the folder was opened.
+func (f *Folder) Name() string { return f.dir.Name() }
+
 // Close ends the use of all paths that Via has given.
-func (f *Folder) Close() error { return errors.Join(f.dir.Close(), f.Root.Close()) }
+func (f *Folder) Close() error { return f.dir.Close() }
 
 // Via turns a path that was within the folder when that was opened into one that still is. It is for code that takes only paths.
 func (f *Folder) Via(path string) string {

@@ -22,6 +22,7 @@ import (
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/durable"
+	"example.org/tess/internal/platform/folder"
 )
 
 const (
@@ -137,7 +138,7 @@ func (n *Node) joinFirst(ctx context.Context, listen string) error {
 		defer stop()
 	}
 	for failures := 1; ; failures++ {
-		if n.Supplanted() {
+		if errors.Is(n.Folder.InPlace(), folder.ErrMoved) {
 			return errSupplanted
 		}
 		if err := n.join(ctx); err == nil || dial.Final(err) {

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -84,9 +85,13 @@ func TestANewTokenBringsBackAnOldFolder(t *testing.T) {
 	stop()
 	store.Site = "there"
 	moved := start(old.Dir, invite(t, g, store, g.Matchmaker.Address))
-	stop = serve(moved)
-	g.Settle(moved)
-	stop()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := moved.Serve(ctx)
+	if listed := g.Directory().Node(store.Name); !errors.Is(err, node.ErrChanged) || listed.GetAddress() != moved.Address || listed.GetSite() != store.Site {
+		t.Fatalf("given another site, it is listed as %v, and ended with %v", listed, err)
+	}
+	moved.Close()
 
 	again := start(old.Dir, invite(t, g, &api.Node{Name: store.Name, Role: store.Role}, g.Matchmaker.Address))
 	serve(again)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"math"
 	"path/filepath"
 	"strconv"
@@ -280,7 +279,7 @@ func (s *Store) replay() error {
 
 // numbered lists, in order, the names in dir that are hexadecimal numbers of at least from.
 func (s *Store) numbered(dir string, from uint64) ([]uint64, error) {
-	entries, err := fs.ReadDir(s.dir.FS(), dir)
+	entries, err := s.dir.ReadDir(dir)
 	var numbers []uint64
 	for _, e := range entries {
 		if n, err := strconv.ParseUint(e.Name(), 16, 64); err == nil && n >= from {

@@ -42,3 +42,12 @@ func TestAPackThatIsPutBackIsNotReplaced(t *testing.T) {
 		t.Error("an object is lost")
 	}
 }
+
+func TestThePacksMayBeBehindALink(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.Symlink(t.TempDir(), filepath.Join(dir, "packs")))
+	s := open(t, Config{Dir: dir})
+	if n := countWhole(s, fill(t, s, "task/1/", 10)); n != 10 {
+		t.Errorf("%d objects are whole", n)
+	}
+}

@@ -4,7 +4,6 @@ package nodetest
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -112,7 +111,7 @@ func (g *Grid) Run(n *node.Node, run func(context.Context) error) (stop func()) 
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if err := run(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, node.ErrChanged) {
+		if err := run(ctx); err != nil && ctx.Err() == nil {
 			g.t.Errorf("%s stopped: %v", n.Name, err)
 		}
 	}()
