@@ -122,6 +122,13 @@ func (at *recalled) lose(ctx context.Context, name string) error {
 	if err := at.folder.Check(ctx, at.mark); err != nil {
 		return fmt.Errorf("neither %s nor the folder's mark can be read: %s", name, err.Error())
 	}
+	if at.folder.IsSpread() {
+		r, _, err := at.folder.Read(ctx, name, 0)
+		if err != nil {
+			return fmt.Errorf("%s has been removed, or the data server that has it is down: %s", name, err.Error())
+		}
+		_ = r.Close() // it was only read
+	}
 	err := fmt.Errorf("%s %w", name, ErrMissing)
 	at.missing.Store(&err)
 	return err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"encoding/hex"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -82,8 +83,11 @@ func (s s3) write(ctx context.Context, w write) error {
 	}
 	put := s.request(http.MethodPut, w.name, nil, content)
 	put.header.Set(condition, value)
-	_, err = s.call(ctx, put)
-	return err
+	sent, err := s.call(ctx, put)
+	if sum := md5.Sum(content); err != nil || strings.Trim(sent.Header.Get("ETag"), `"`) == hex.EncodeToString(sum[:]) {
+		return err
+	}
+	return s.confirm(ctx, w) // an encrypted object has another tag, and so has a maintenance page
 }
 
 // ask decodes an answer. S3 may report a failure in the body of a 200, whose element then has the wrong name.

@@ -63,6 +63,12 @@ func (d *webDAV) checkName(name string) error {
 	return nil
 }
 
+// IsSpread reports whether the folder has been seen to be on an XRootD cluster, which gives the files of a data server that is down as missing.
+func (f *Folder) IsSpread() bool {
+	d, ok := f.backend.(*webDAV)
+	return ok && d.xrootd.Load() && d.redirects.Load()
+}
+
 func (d *webDAV) write(ctx context.Context, w write) (err error) {
 	if err = d.stage(ctx, w); err == nil {
 		err = d.move(ctx, w)
@@ -182,6 +188,11 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.name)}); err == nil {
 			return fs.ErrExist
 		} else if !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if w.mayReplace != nil && d.redirects.Load() { // a move replaces only a copy on the data server that has the part
+		if err := d.remove(ctx, w.name); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,85 @@
+package destination
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/remote/remotetest"
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func agree() error { return nil }
+
+func TestRealXRootDClusterKeepsNoReplacedFile(t *testing.T) {
+	t.Parallel()
+	cluster := remotetest.XRootDCluster(t)
+	f := folderAt(t, cluster)
+	f.path = "skim"
+	check(t, f.Put(t.Context(), Small("mark", []byte("x")), false))
+	const files = 12
+	var all sync.WaitGroup
+	for i := range files {
+		all.Go(func() {
+			name := "list" + strconv.Itoa(i)
+			want(t, name, errors.Join(f.Put(t.Context(), Small(name, []byte("old")), false), f.Replace(t.Context(), Small(name, []byte("new")), agree)), nil)
+		})
+	}
+	all.Wait()
+	copies, _ := filepath.Glob(filepath.Dir(cluster.GetCa()) + "/data-*/skim/list*")
+	for _, name := range copies {
+		if text, _ := os.ReadFile(name); string(text) != "new" {
+			t.Errorf("%s has %q", name, text)
+		}
+	}
+	if len(copies) != files {
+		t.Errorf("the servers have %d copies of %d files", len(copies), files)
+	}
+}
+
+func TestAMaintenancePageIsNoUploadToS3(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPut {
+			w.WriteHeader(http.StatusNotFound)
+		}
+		_, _ = io.WriteString(w, "Back soon")
+	}))
+	defer server.Close()
+	keys := t.TempDir() + "/keys"
+	check(t, os.WriteFile(keys, []byte("writer w"), 0o600))
+	if folderAt(t, &api.Destination{Url: "s3+" + server.URL + "/bucket", Credentials: keys}).Put(t.Context(), Small("0/a", []byte("a")), false) == nil {
+		t.Error("a file that is not there has been put")
+	}
+}
+
+func TestALateMoveLeavesTheManifest(t *testing.T) {
+	t.Parallel()
+	held, once := make(chan *http.Request, 1), new(atomic.Bool)
+	url, _ := davServer(t, func(w http.ResponseWriter, r *http.Request) bool {
+		if r.Header.Get("Overwrite") != "T" || once.Swap(true) {
+			return false
+		}
+		held <- r.Clone(t.Context())
+		w.WriteHeader(http.StatusGatewayTimeout)
+		return true
+	})
+	f, list := folderAt(t, &api.Destination{Url: url}), Small("list", []byte("new"))
+	check(t, errors.Join(f.Put(t.Context(), Small("list", []byte("old")), false), f.Replace(t.Context(), list, agree), f.Tidy(t.Context())))
+	late := <-held
+	late.RequestURI, late.URL.Scheme, late.URL.Host = "", "http", late.Host
+	resp, err := http.DefaultClient.Do(late)
+	check(t, err)
+	check(t, resp.Body.Close())
+	err = f.Check(t.Context(), list.File)
+	bugtest.Shows(t, errors.Is(err, fs.ErrNotExist), "3115: a late WebDAV MOVE deletes the file that has replaced another", err)
+}
