@@ -139,5 +139,5 @@ func TestASaveOnNoticeIsKeptThoughItsSoftwareIsSlowToRead(t *testing.T) {
 		deadline = time.Now().Add(2 * time.Second)
 		close(given)
 	}).ends(reclaimedOutcome, "reclaimed")
-	bugtest.Shows(t, r.saved == nil, "the save waits for the read, which outlasts the notice", "a save")
+	bugtest.Shows(t, r.saved == nil, "2105: the save waits for the read, which outlasts the notice", "a save")
 }

@@ -56,7 +56,7 @@ trap 'trap "" USR1 TERM; exec 3>` + rename + `; echo >&3; echo before; mv ` + re
 				t.Error("it does not say that its log was resumed")
 			}
 			got := o.files["stdout"]
-			bugtest.Shows(t, got == "before\nafter\nafter\n", "a line is repeated", got)
+			bugtest.Shows(t, got == "before\nafter\nafter\n", "211: a line is repeated", got)
 		})
 	}
 }

@@ -204,7 +204,7 @@ func TestAProgramSavesThoughEveryReadIsHeldUp(t *testing.T) {
 	b.Needs = &api.Needs{TimeS: 1} // it never ends without a save
 	o := m.run(b)
 	unsaved := o.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME && o.GetUsage().GetUnsaved() == errSavesLost.Error() && m.saved == nil
-	bugtest.Shows(t, unsaved, "every save is lost", o.Report)
+	bugtest.Shows(t, unsaved, "1130: every save is lost", o.Report)
 }
 
 func TestAJobEndsThoughEverySaveIsLostToARead(t *testing.T) {

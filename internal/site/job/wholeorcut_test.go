@@ -178,5 +178,5 @@ func TestAMergeGetsShortNamesIfItsPartsAreTooMany(t *testing.T) {
 // A long extension stands in for tens of thousands of steps.
 func TestAMergeWhoseShortNamesDoNotFit(t *testing.T) {
 	_, _, err := mergeSteps(t, 8500, "out."+strings.Repeat("x", 245))
-	bugtest.Shows(t, err != nil && strings.Contains(err.Error(), syscall.E2BIG.Error()), "the parts do not fit on a command line", err)
+	bugtest.Shows(t, err != nil && strings.Contains(err.Error(), syscall.E2BIG.Error()), "217: the parts do not fit on a command line", err)
 }
