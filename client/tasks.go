@@ -121,7 +121,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	}
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
-		warnings = append(warnings, c.outdated(ctx, resp.GetTask(), append(spec.GetDatasets(), spec.GetSoftware())...)...)
+		warnings = append(warnings, c.outdated(ctx, resp.GetTask(), append(datasetsOf(spec), spec.GetSoftware())...)...)
 		if s.Key != "" {
 			warnings = append(warnings, unversioned(resp.GetTask(), spec)...)
 		}

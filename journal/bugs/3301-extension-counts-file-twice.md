@@ -10,4 +10,4 @@
 
 **Test.** `TestAProductionKnowsFilesByContentAndDescent`
 
-**Cost.** An extension reads the plans of its ancestors (not measured). Left: the trace ends at a task that has been removed, whose inputs are no longer recorded.
+**Cost.** An extension reads the plans of its ancestors (not measured). Left: the trace ends at a task that has been removed, whose inputs are no longer recorded. Its outputs are compared by their bytes, so two different skims of one file then pass (`TestAProductionSeesPastARemovedTask`).

@@ -110,17 +110,18 @@ func (d *descent) noteInputs(chain queue.Chain, plan *queue.Plan, labels string)
 // outputsOf stands for a job's object, whichever attempt or retry made that.
 func outputsOf(task uint64, job uint32) string { return fmt.Sprintf("%d.%d", task, job) }
 
-// noteFile knows an output by where it comes from, since those of different events may be equal. Any other file
-// goes by its bytes, and also by its path, since it may have been mended and added again.
+// noteFile knows an output by where it comes from, since those of different events may be equal. Any other file, and one
+// whose task has been removed, goes by its bytes, and also by its path, since it may have been mended and added again.
 func (d *descent) noteFile(task uint64, f *api.File, labels string) error {
 	by, place := reader{task, d.source, f.GetPath()}, reading{labels: labels, object: f.GetObject(), path: f.GetPath()}
 	if maker, job := f.Maker(); maker != 0 {
 		chain, err := d.chain(maker)
-		if chain != nil {
-			maker = chain[0].ID
+		if err != nil {
+			return err
+		} else if chain != nil {
+			place.object = outputsOf(chain[0].ID, job)
+			return cmp.Or(d.note(place, by), d.visit(ancestor{chain[0].ID, job, labels}))
 		}
-		place.object = outputsOf(maker, job)
-		return cmp.Or(err, d.note(place, by), d.visit(ancestor{maker, job, labels}))
 	}
 	if err := d.note(place, by); err != nil || f.GetSize() == 0 || len(f.GetHash()) == 0 {
 		return err

@@ -83,3 +83,26 @@ func TestALateMoveLeavesTheManifest(t *testing.T) {
 	err = f.Check(t.Context(), list.File)
 	bugtest.Shows(t, errors.Is(err, fs.ErrNotExist), "3115: a late WebDAV MOVE deletes the file that has replaced another", err)
 }
+
+// beforeMove does something just before each MOVE is sent.
+type beforeMove struct {
+	http.RoundTripper
+	do func()
+}
+
+func (b beforeMove) RoundTrip(req *http.Request) (*http.Response, error) {
+	if req.Method == "MOVE" {
+		b.do()
+	}
+	return b.RoundTripper.RoundTrip(req)
+}
+
+func TestRealXRootDKeepsAFileThatAppearsMeanwhile(t *testing.T) {
+	t.Parallel()
+	cfg := remotetest.XRootD(t, "").Destination
+	ours, theirs, file := folderAt(t, cfg), folderAt(t, cfg), Small("a", []byte("theirs"))
+	client := ours.backend.(*webDAV).client
+	client.Transport = beforeMove{client.Transport, func() { check(t, theirs.Put(t.Context(), file, true)) }}
+	err := ours.Put(t.Context(), Small("a", []byte("ours")), true)
+	bugtest.Shows(t, errors.Is(theirs.Check(t.Context(), file.File), ErrTaken), "3127: a delivery to XRootD replaces a file that appears just before its move", err)
+}
