@@ -1,11 +1,16 @@
 package matchmaker
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"os"
+	"os/exec"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestALoopThatOutlivesItsLeadershipIsAnError(t *testing.T) {
@@ -19,4 +24,16 @@ func TestALoopThatOutlivesItsLeadershipIsAnError(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 	})
+}
+
+func TestAPanicInALeadersLoopSparesTheProcess(t *testing.T) {
+	const child = "TESS_TEST_PANICKING_LOOP"
+	if os.Getenv(child) != "" {
+		ctx, cancel := context.WithCancel(t.Context())
+		_ = runLoops(ctx, func(context.Context) { cancel(); panic("a slip") })
+		return
+	}
+	t.Setenv(child, "1")
+	said, err := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$").CombinedOutput()
+	bugtest.Shows(t, err != nil && bytes.Contains(said, []byte("panic: a slip")), "3518: it kills the matchmaker", string(said))
 }

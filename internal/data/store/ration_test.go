@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
@@ -70,6 +71,18 @@ func TestARestartDoesNotGiveAUserTheLastRoom(t *testing.T) {
 // The second store refuses an upload by its ration, so the first has a single copy, with no receipt. A survey then comes upon it.
 func TestASurveyDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
 	t.Parallel()
+	if free := roomAfterSurvey(t, false); free < 95_000 {
+		t.Errorf("%d bytes are left for other users", free)
+	}
+}
+
+func TestASurveyAfterARestartDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
+	t.Parallel()
+	free := roomAfterSurvey(t, true)
+	bugtest.Shows(t, free < 95_000, "2663: a repair takes the last room", free)
+}
+
+func roomAfterSurvey(t *testing.T, restart bool) int64 {
 	g := newGrid(t, patient(Config{Capacity: 1_000_000}), "s0", "s1")
 	first := g.stores[0]
 	first.stop()
@@ -86,10 +99,12 @@ func TestASurveyDoesNotCopyWhatTheRationHasRefused(t *testing.T) {
 	if err := upload("task/1/1/1/", 95_000); liveness.Status(err) != http.StatusInsufficientStorage {
 		t.Fatalf("an upload into the last room: %v", err)
 	}
+	if restart {
+		first.stop()
+		g.start(first)
+	}
 	_, err := g.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 1, Copies: 3}}}) // which starts a survey
 	check(t, err)
 	waittest.Until(t, "the survey", func() bool { s := g.inspect("", false)[first.Name].Standing; return s != nil && s.Copies == 3 })
-	if free := g.standingOf(g.stores[1]).GetFreeBytes(); free < 95_000 {
-		t.Errorf("%d bytes are left for other users", free)
-	}
+	return g.standingOf(g.stores[1]).GetFreeBytes()
 }
