@@ -1008,22 +1008,23 @@ type Usage struct {
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
-	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                     // run time covered by its newest save, earlier attempts included
-	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`            // of the state in its newest save
-	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                  // why it computes without its saves being kept, while it does
-	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"`         // of the newest save of its own that it has stored
-	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`               // of the job: the first that it has not finished, earlier attempts' saves included
-	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                  // if set, it has given up this step and all later ones, and will not merge
-	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`            // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
-	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"` // with unsaved: no cache or store would ever take a save of its size
-	StartedMs       int64                  `protobuf:"varint,47,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`            // of a handout, by its machine's clock
-	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`         // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
-	Entries         uint64                 `protobuf:"varint,150,opt,name=entries,proto3" json:"entries,omitempty"`                                // with Program.entries: those in its finished steps, earlier attempts' saves and a merge's parts included
-	Reused          []*Reused              `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`                                   // of a job that has succeeded: what it took from others
-	KeptSteps       bool                   `protobuf:"varint,311,opt,name=kept_steps,json=keptSteps,proto3" json:"kept_steps,omitempty"`           // its object also holds what each step made, for later jobs to reuse
-	FailedRun       *StepRange             `protobuf:"bytes,312,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`            // the steps of the run of the program that ended it
-	Vetted          bool                   `protobuf:"varint,313,opt,name=vetted,proto3" json:"vetted,omitempty"`                                  // it may be reused: no pilot of release 0.7 or before had a hand in it, and it notes what it read of a site's mounts
-	Untraced        bool                   `protobuf:"varint,314,opt,name=untraced,proto3" json:"untraced,omitempty"`                              // some of its work was done without tracing, so a brief fault may have gone unseen
+	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                          // run time covered by its newest save, earlier attempts included
+	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`                 // of the state in its newest save
+	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                       // why it computes without its saves being kept, while it does
+	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"`              // of the newest save of its own that it has stored
+	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`                    // of the job: the first that it has not finished, earlier attempts' saves included
+	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                       // if set, it has given up this step and all later ones, and will not merge
+	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`                 // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
+	SaveTooLarge    bool                   `protobuf:"varint,70,opt,name=save_too_large,json=saveTooLarge,proto3" json:"save_too_large,omitempty"`      // with unsaved: no cache or store would ever take a save of its size
+	StartedMs       int64                  `protobuf:"varint,47,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`                 // of a handout, by its machine's clock
+	ResumedLog      bool                   `protobuf:"varint,60,opt,name=resumed_log,json=resumedLog,proto3" json:"resumed_log,omitempty"`              // its logs go on from a save that the program made while it ran, so they may repeat or lack lines there
+	Entries         uint64                 `protobuf:"varint,150,opt,name=entries,proto3" json:"entries,omitempty"`                                     // with Program.entries: those in its finished steps, earlier attempts' saves and a merge's parts included
+	Reused          []*Reused              `protobuf:"bytes,310,rep,name=reused,proto3" json:"reused,omitempty"`                                        // of a job that has succeeded: what it took from others
+	KeptSteps       bool                   `protobuf:"varint,311,opt,name=kept_steps,json=keptSteps,proto3" json:"kept_steps,omitempty"`                // its object also holds what each step made, for later jobs to reuse
+	FailedRun       *StepRange             `protobuf:"bytes,312,opt,name=failed_run,json=failedRun,proto3" json:"failed_run,omitempty"`                 // the steps of the run of the program that ended it
+	Vetted          bool                   `protobuf:"varint,313,opt,name=vetted,proto3" json:"vetted,omitempty"`                                       // it may be reused: no pilot of release 0.7 or before had a hand in it, and it notes what it read of a site's mounts
+	Untraced        bool                   `protobuf:"varint,314,opt,name=untraced,proto3" json:"untraced,omitempty"`                                   // some of its work was done without tracing, so a brief fault may have gone unseen
+	OfferedNothing  bool                   `protobuf:"varint,340,opt,name=offered_nothing,json=offeredNothing,proto3" json:"offered_nothing,omitempty"` // of a handout: its ticket had no work to reuse
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1215,6 +1216,13 @@ func (x *Usage) GetVetted() bool {
 func (x *Usage) GetUntraced() bool {
 	if x != nil {
 		return x.Untraced
+	}
+	return false
+}
+
+func (x *Usage) GetOfferedNothing() bool {
+	if x != nil {
+		return x.OfferedNothing
 	}
 	return false
 }
@@ -3445,7 +3453,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"first_step\x18\x01 \x01(\rR\tfirstStep\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x04R\aentries\x12\x15\n" +
 	"\x06took_s\x18\x03 \x01(\x01R\x05tookS\x12\x17\n" +
-	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\xdf\x05\n" +
+	"\aended_s\x18\x04 \x01(\x01R\x06endedS\"\x89\x06\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -3478,7 +3486,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"failed_run\x18\xb8\x02 \x01(\v2\x12.tess.v1.StepRangeR\tfailedRun\x12\x17\n" +
 	"\x06vetted\x18\xb9\x02 \x01(\bR\x06vetted\x12\x1b\n" +
-	"\buntraced\x18\xba\x02 \x01(\bR\buntracedJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
+	"\buntraced\x18\xba\x02 \x01(\bR\buntraced\x12(\n" +
+	"\x0foffered_nothing\x18\xd4\x02 \x01(\bR\x0eofferedNothingJ\x04\b\a\x10\bJ\x04\b\r\x10\x0e\"\xbf\x03\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12$\n" +

@@ -211,14 +211,16 @@ func (b *Builder) resumable(p *queue.Piece) ([]*queue.Run, error) {
 	if distrusted, err := b.distrusted(); err != nil || !p.Job.WasOfferedRevoked(distrusted) {
 		return p.Earlier, err
 	}
-	return slices.DeleteFunc(slices.Clone(p.Earlier), (*queue.Run).Handout), nil
+	return slices.DeleteFunc(slices.Clone(p.Earlier), func(run *queue.Run) bool {
+		return run.Handout() && !run.GetAttempt().GetUsage().GetOfferedNothing()
+	}), nil
 }
 
 // resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (resumes []*api.Resume) {
 	var savedMs int64
-	var racer *api.Resume    // that has saved
+	var racer *api.Usage     // that has saved
 	var beside []*api.Resume // handouts that were not known to be ahead. The pilot looks at their saves too, and takes the furthest.
 	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
@@ -231,10 +233,10 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run, final bool) (
 		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial(), SavedS: a.GetUsage().GetSavedS()}
 		r.Handout = a.GetId().GetHandout()
 		if run.Racer() {
-			racer = r
-		} else if racer != nil { // the slower machine's longer time is not more work
+			racer = a.GetUsage()
+		} else if racer != nil && a.GetUsage().GetNextStep() <= racer.GetNextStep() { // the slower machine's longer time is not more work
 			r.SavedS = min(r.GetSavedS(), racer.GetSavedS())
-			if run.Handout() && racer.GetSerial() > 0 {
+			if run.Handout() && racer.GetSaveSerial() > 0 {
 				continue
 			}
 		}

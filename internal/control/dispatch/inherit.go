@@ -29,7 +29,7 @@ func (g *generation) legacyOf(t *queue.Task, run *queue.Run) legacy {
 // takeOver ties l to the rest, once it is tracked.
 func (r *reconciler) takeOver(l legacy) {
 	l.race(races{r}.raced(l.id.JobID, l.races))
-	if l.races != 0 && l.rival == nil && (races{r}).wouldSave(l.attempt) { // its pilot may have yet to be told
+	if l.races != 0 && l.rival == nil && (races{r}).wouldSave(l.attempt) { // it was ahead, and its pilot may have yet to be told
 		l.displaced, l.outlasted = true, true
 	}
 	r.pins.inherited[l.pilot.region] = append(r.pins.inherited[l.pilot.region], l.id)

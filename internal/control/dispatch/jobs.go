@@ -45,6 +45,7 @@ type attempt struct {
 
 	phase       api.Held_Phase
 	usage       *api.Usage
+	whenRaced   *api.Usage                      // nil under a new leader
 	keptUntil   float64                         // its wall time when it was last heard to have its saves kept
 	resultBytes int64                           // that it is storing
 	stalled     bool                            // it mostly waited for input in the stretch that ended with

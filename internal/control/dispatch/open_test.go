@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/health"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/platform/bugtest"
 )
@@ -24,4 +25,17 @@ func TestARecallOfOtherFilesExcusesNoStall(t *testing.T) {
 	}
 	cause, sound := r.stuck() // no cache has said that any of its files is delayed
 	bugtest.Shows(t, sound, "2560: any recall from tape turns a stall into a warning", cause)
+}
+
+func TestARacerLeadsWithinAStep(t *testing.T) {
+	leads := func(rivalsCPU float64) bool {
+		racer := &attempt{task: &queue.Task{SaveEveryS: 10}, usage: &api.Usage{WallS: 100, CpuS: 100}}
+		return racer.leads(&attempt{whenRaced: &api.Usage{WallS: 900, CpuS: 900}, usage: &api.Usage{WallS: 1000, CpuS: 900 + rivalsCPU}})
+	}
+	if !leads(20) {
+		t.Fatal("it does not lead a rival that is starved")
+	}
+	t.Run("with the same use of a processor", func(t *testing.T) {
+		bugtest.Shows(t, !leads(100), "3605: a racer that is ahead is dropped if nothing shows it", nil)
+	})
 }

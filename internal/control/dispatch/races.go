@@ -67,16 +67,16 @@ func (r races) raced(id schedule.JobID, number uint32) *attempt {
 // race records that a races an older attempt, unless that is nil.
 func (a *attempt) race(older *attempt) {
 	if older != nil {
-		a.rival, older.rival = older, a
+		a.rival, older.rival, older.whenRaced = older, a, older.usage
 	}
 }
 
 // stopDependant is for an attempt that will not finish. A racer sends no saves as it runs, so it goes on alone only if it had none to make.
-// Otherwise it saves once and leaves, and the job resumes from there as an ordinary attempt.
+// Otherwise it leaves, and the job resumes as an ordinary attempt. It saves first only if it is shown to be ahead, since its save hides a's.
 func (r races) stopDependant(a *attempt) {
 	switch racer := a.rival; {
 	case racer == nil || racer.id.Attempt < a.id.Attempt || !r.wouldSave(racer):
-	case racer.usage.GetWallS() > 0:
+	case racer.outlasted, racer.leads(a):
 		r.displace(racer)
 		racer.outlasted = true
 	default:
@@ -86,4 +86,17 @@ func (r races) stopDependant(a *attempt) {
 
 func (r races) wouldSave(racer *attempt) bool {
 	return racer.task.Checkpoints || racer.racesFrom+1 < min(racer.end, r.steps(racer))
+}
+
+// leads reports whether a racer has finished more steps than its rival, or within one has had far more of a processor
+// since the save that it began from. Their run times say nothing, and cores differ by less than clearLead.
+func (a *attempt) leads(rival *attempt) bool {
+	const clearLead = 2
+	const idle = 0.1 // of a core. A program that uses less does its work elsewhere.
+	own, now, then := a.usage, rival.usage, rival.whenRaced
+	if own.GetNextStep() != now.GetNextStep() || now.GetWallS() <= then.GetWallS() {
+		return now != nil && own.GetNextStep() > now.GetNextStep()
+	}
+	rate := (now.GetCpuS() - then.GetCpuS()) / (now.GetWallS() - then.GetWallS())
+	return own.GetCpuS() > clearLead*max(rate, idle)*(own.GetWallS()+a.task.SaveEveryS)
 }

@@ -182,6 +182,7 @@ func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {
 	if resp := fast.until("it is told", req, func(r *api.SyncResponse) bool { return len(r.Displace)+len(r.Stop) > 0 }); len(resp.Stop) > 0 {
 		t.Fatal("its work was thrown away")
 	}
+	fast.until("the first has ended", req, func(*api.SyncResponse) bool { return !s.runs()[0].Live() })
 	s.depose()
 	s.elect()
 	asked := fast.seq
@@ -190,5 +191,17 @@ func TestARacerThatHasWorkedSavesWhenItsRivalHasGone(t *testing.T) {
 	next := fast.until("the job is bound again", left, func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
 	if next.Race != nil || len(next.Resume) != 2 || next.Resume[0].Attempt != b.Id.Attempt || next.Resume[1].SavedS > next.Resume[0].SavedS {
 		t.Fatalf("after %v, the binding is %v", s.runs(), next)
+	}
+}
+
+func TestARacerThatIsNotShownToBeAheadHidesNoSave(t *testing.T) {
+	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
+	fast, b := s.race()
+	req := holding(b)
+	req.Held[0].Usage = &api.Usage{WallS: 0.1, NextStep: 1}
+	fast.sync(req)
+	s.fallSilent()
+	if resp := fast.until("it is told", req, func(r *api.SyncResponse) bool { return len(r.Displace)+len(r.Stop) > 0 }); len(resp.Displace) > 0 {
+		t.Error("it was told to save")
 	}
 }

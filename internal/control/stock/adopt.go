@@ -40,7 +40,7 @@ func Adoption(d *api.Directory, distrusted []string, s *api.Sighting, j *queue.J
 		Report: r, Refusal: Refusal(d, s, j.Task.Info.GetUser()),
 	}
 	// Its ticket may be from before the revocation.
-	if adopt.GetRefusal() == "" && j.WasOfferedRevoked(distrusted) && (!Reported(r) || len(r.GetUsage().GetReused()) > 0) {
+	if adopt.GetRefusal() == "" && !r.GetUsage().GetOfferedNothing() && j.WasOfferedRevoked(distrusted) && (!Reported(r) || len(r.GetUsage().GetReused()) > 0) {
 		adopt.Refusal = "it was offered work to reuse from a site whose token has been revoked"
 	}
 	if r.GetParked() != nil {

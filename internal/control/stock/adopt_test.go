@@ -12,6 +12,7 @@ func TestAHandoutThatMayHaveReusedARevokedSitesWorkIsRefused(t *testing.T) {
 	j := &queue.Job{Task: &queue.Header{}, Plan: &queue.Plan{ReusedTokens: []string{"faulty"}}}
 	for report, refused := range map[*api.Report]bool{
 		{}: true,
+		{Usage: &api.Usage{OfferedNothing: true}}:                                              false,
 		{Outcome: api.Outcome_OUTCOME_SUCCEEDED, Usage: &api.Usage{Reused: []*api.Reused{{}}}}: true,
 		{Outcome: api.Outcome_OUTCOME_SUCCEEDED}:                                               false,
 	} {

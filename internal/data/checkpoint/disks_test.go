@@ -46,7 +46,8 @@ func TestSavesAreFoundOnEveryDisk(t *testing.T) {
 		r.check(os.Rename(c.Dir+"/checkpoints", c.others[0].Dir))
 		if r.start(c); loaded != nil {
 			l := r.client.newLoader(r.capability(attempt(0, 2)), &line{id: attempt(0, 0), resume: []*api.Resume{{Attempt: 1, Caches: r.all()}}})
-			if !l.survey(t.Context(), l.patience()).blind {
+			waittest.Until(t, "an answer for a job that has told of no save", func() bool { return !l.survey(t.Context(), l.patience()).blind })
+			if l.resume[0].Serial = 1; !l.survey(t.Context(), l.patience()).blind {
 				t.Error("it says that it has no save before its disk has loaded")
 			}
 			close(loaded)

@@ -142,7 +142,11 @@ func (l *loader) atStake(offers []offer) time.Duration {
 
 // list returns one server's copies of the saves that may be resumed.
 func (l *loader) list(ctx context.Context, s server, patience time.Duration) (offers []offer, err error) {
-	text, err := s.via.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: s.address, Path: jobPath(l.id), Token: l.capability}, patience)
+	path := jobPath(l.id)
+	if slices.ContainsFunc(l.resume, func(r *api.Resume) bool { return r.GetSerial() > 0 }) {
+		path += "?" + knownParameter
+	}
+	text, err := s.via.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: s.address, Path: path, Token: l.capability}, patience)
 	if status := liveness.Status(err); status == http.StatusNotFound {
 		return nil, nil // it keeps no checkpoints. Any other refusal, as of a key that it has yet to hear of, does not say that it has none.
 	} else if err != nil {

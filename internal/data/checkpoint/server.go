@@ -33,6 +33,8 @@ const (
 	versionRoute = jobRoute + "/{attempt}/{serial}/{hash}"
 	// offsiteParameter marks the one copy of a save whose cache is to send it out of the region.
 	offsiteParameter = "far"
+	// knownParameter marks the listing of a job that is known to have saved.
+	knownParameter = "known"
 )
 
 // service is what caches and stores share: jobs may save to either, and load from either.
@@ -184,12 +186,12 @@ func parseVersion(w http.ResponseWriter, r *http.Request) (v Version, ok bool) {
 	return v, true
 }
 
-func (s *service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
+func (s *service) list(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	var versions []Version
 	for _, v := range s.loadsOf {
 		versions = append(versions, v.versions(j)...)
 	}
-	if len(versions) == 0 && s.mayHoldMore() {
+	if len(versions) == 0 && r.URL.Query().Has(knownParameter) && s.mayHoldMore() {
 		http.Error(w, "one of this cache's disks has yet to load", http.StatusServiceUnavailable)
 		return
 	}

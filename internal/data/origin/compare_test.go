@@ -54,3 +54,16 @@ func TestARefusalThatPassesSkipsNoChecksum(t *testing.T) {
 		}
 	}
 }
+
+func TestASoundFileWhoseChecksumComesLateIsServed(t *testing.T) {
+	t.Parallel()
+	var s *site
+	var asked atomic.Int64
+	s = newSpoolingSite(t, 1<<30, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Want-Digest") != "" && asked.Add(1) > 1 {
+			w.Header().Set("Digest", fmt.Sprintf("adler32=%08x", adler32.Checksum(s.data)))
+		}
+		files.ServeHTTP(w, r)
+	})
+	s.check(s.read())
+}

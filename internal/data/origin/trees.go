@@ -147,7 +147,7 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 				return nil, err
 			}
 		}
-		r, err := t.hash(p, file, adler32 != nil)
+		r, err := t.hash(p, file, adler32 != nil || unchecked)
 		if err != nil {
 			return nil, err
 		}

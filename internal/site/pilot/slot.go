@@ -205,11 +205,11 @@ func (s *slot) describe(req *api.SyncRequest) {
 	req.Held = append(req.Held, held)
 }
 
-// dated adds its start to the usage of a handout, since no leader saw that.
+// dated adds to the usage of a handout when and from what ticket it started, since no leader saw that.
 func (s *slot) dated(u *api.Usage) *api.Usage {
 	if s.binding.GetId().GetHandout() != 0 {
 		u = cmp.Or(u, &api.Usage{})
-		u.StartedMs = s.began.UnixMilli()
+		u.StartedMs, u.OfferedNothing = s.began.UnixMilli(), s.binding.GetReuse() != nil && len(s.binding.GetReuse().GetOffers()) == 0
 	}
 	return u
 }
