@@ -10,4 +10,4 @@
 
 **Test.** `TestWideJobsArePlacedAFewAtATimeHoweverManyFilesArrive`, `TestACoreThatATasksJobsCannotUseIsNotKeptFromOthers`. On the tester's two workloads the longest wait fell to 0.8 s and 0.2 s.
 
-**Cost.** Four rows of the table of simulated nights moved, both ways: finish by up to 3% for the better, and one refetch from 1.02 to 1.06.
+**Cost.** Four rows of the table of simulated nights moved, both ways: finish by up to 3% for the better, one refetch from 1.02 to 1.06, and one time for small tasks from 9 to 12 s.

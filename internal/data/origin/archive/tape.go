@@ -319,6 +319,7 @@ func inParts(files map[string]*tapeFile, request func(map[string]*tapeFile) erro
 			}
 		case len(paths) == 1:
 			singles, failure, parts = singles+1, err, parts[1:]
+			slices.Reverse(parts) // its neighbours are the likeliest to fail too
 		default:
 			failure, parts = err, slices.Replace(parts, 0, 1, paths[:len(paths)/2], paths[len(paths)/2:])
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -93,7 +94,7 @@ func TestARefusedRequestIsMadeSmaller(t *testing.T) {
 			site := &remotetest.Tape{Disk: http.HandlerFunc(anyFile), Mount: time.Minute}
 			read, _ := onTape(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				body, _ := io.ReadAll(r.Body)
-				if strings.HasSuffix(r.URL.Path, call) && (bytes.Count(body, []byte(".tape")) > 20 || bytes.Contains(body, []byte("/13.tape"))) {
+				if strings.HasSuffix(r.URL.Path, call) && (bytes.Count(body, []byte(".tape")) > 20 || regexp.MustCompile(`/1[345]\.tape`).Match(body)) {
 					w.WriteHeader(http.StatusForbidden)
 					return
 				}
@@ -103,7 +104,7 @@ func TestARefusedRequestIsMadeSmaller(t *testing.T) {
 			var readers sync.WaitGroup
 			for i := range 100 {
 				readers.Go(func() {
-					if err := read(fmt.Sprint(i, ".tape")); (err != nil) != (i == 13) {
+					if err := read(fmt.Sprint(i, ".tape")); (err != nil) != (13 <= i && i <= 15) {
 						t.Errorf("%s: file %d: %v", call, i, err)
 					}
 				})
