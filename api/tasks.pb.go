@@ -3969,6 +3969,7 @@ type Dataset struct {
 	Aliases       uint64                 `protobuf:"varint,7,opt,name=aliases,proto3" json:"aliases,omitempty"`                         // further names of its files
 	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                             // whose members may do all that the owner may
 	SharedWith    []string               `protobuf:"bytes,31,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // further groups that may read it
+	ReadBy        []string               `protobuf:"bytes,32,rep,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`             // only in answers to adding and showing: further groups that read it because they are its makers'
 	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -4063,6 +4064,13 @@ func (x *Dataset) GetGroup() string {
 func (x *Dataset) GetSharedWith() []string {
 	if x != nil {
 		return x.SharedWith
+	}
+	return nil
+}
+
+func (x *Dataset) GetReadBy() []string {
+	if x != nil {
+		return x.ReadBy
 	}
 	return nil
 }
@@ -5749,7 +5757,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04meta\x18\xac\x02 \x03(\v2$.tess.v1.AddDatasetRequest.MetaEntryR\x04meta\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x02\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -5760,7 +5768,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aaliases\x18\a \x01(\x04R\aaliases\x12\x14\n" +
 	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1f\n" +
 	"\vshared_with\x18\x1f \x03(\tR\n" +
-	"sharedWith\x12/\n" +
+	"sharedWith\x12\x17\n" +
+	"\aread_by\x18  \x03(\tR\x06readBy\x12/\n" +
 	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Dataset.MetaEntryR\x04meta\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

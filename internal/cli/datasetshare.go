@@ -19,7 +19,8 @@ func newDatasetShareCommand() *cobra.Command {
 		Use:   "share NAME[@VERSION]",
 		Short: "Let other groups read a dataset, or give it to one of yours",
 		Long: `Let other groups read a dataset, or give it to one of yours. A bare NAME means every version that you or your
-groups own. A new version has the group and the readers of the one before it.`,
+groups own. A new version has the group and the readers of the one before it. But unless it is an extension, a group
+that read that one without a share reads the new one only if you are in it.`,
 		Args:              wantArgs(1, 1),
 		ValidArgsFunction: completeDatasets,
 	}
@@ -46,6 +47,9 @@ func describeSharing(d *api.Dataset) string {
 	}
 	if len(d.GetSharedWith()) > 0 {
 		facts = append(facts, "shared with "+strings.Join(d.GetSharedWith(), ", "))
+	}
+	if len(d.GetReadBy()) > 0 {
+		facts = append(facts, "readable by "+strings.Join(d.GetReadBy(), ", "))
 	}
 	return printable(strings.Join(facts, ", and "))
 }

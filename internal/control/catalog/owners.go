@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
@@ -42,6 +43,23 @@ func Versions(r pebble.Reader, name string) (versions []*Header, err error) {
 		return false
 	})
 	return versions, err
+}
+
+// LastRestricted returns the newest version of a name that not everyone may read, or nil. It is a removed one only if none remains.
+func LastRestricted(r pebble.Reader, name string) (*Header, error) {
+	if h, err := newest(r, name, func(h *Header) bool { return h.GetSeal().GetRestricted() && remains(h) }); h != nil || err != nil {
+		return h, err
+	}
+	return newest(r, name, func(h *Header) bool { return h.GetSeal().GetRestricted() })
+}
+
+// Shown returns the dataset as users are told of it, with all its readers.
+func (h *Header) Shown() *api.Dataset {
+	d := proto.CloneOf(h.GetDataset())
+	d.ReadBy = slices.DeleteFunc(slices.Clone(h.GetSeal().GetGroups()), func(group string) bool {
+		return group == d.GetGroup() || slices.Contains(d.GetSharedWith(), group)
+	})
+	return d
 }
 
 // Readers lists the groups that may read the dataset, if it is restricted.

@@ -155,7 +155,7 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		}
 		if commands = append(commands, command); last {
 			result, err := svc.Front.ProposeCatalog(ctx, commands...)
-			return cmp.Or(result.Dataset, &api.Dataset{}), err
+			return (&catalog.Header{Dataset: cmp.Or(result.Dataset, &api.Dataset{}), Seal: a.GetSeal()}).Shown(), err
 		}
 	}
 }
@@ -313,7 +313,7 @@ func (svc *Service) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest
 		if err != nil {
 			return nil, err
 		}
-		resp := &api.ShowDatasetResponse{Dataset: h.GetDataset()}
+		resp := &api.ShowDatasetResponse{Dataset: h.Shown()}
 		err = h.Members(r, req.GetFrom(), func(m catalog.Member) (bool, error) {
 			if len(resp.GetFiles()) == int(min(req.GetLimit(), frontend.LargestPage)) {
 				return false, nil

@@ -22,6 +22,11 @@ func TestASecondInputKeepsItsVersion(t *testing.T) {
 	}
 	g.refuses("task "+task, "dataset", "rm", "calib@1")
 	g.Run("cancel", task)
+	pinned := []string{"submit", "--wait", "--key", "pinned", "--with", "g=calib@1", "--", "cat", "{g}"}
+	g.Run(pinned...)
+	if _, said, _ := g.Try(pinned...); strings.Contains(said, "calib@2") {
+		t.Errorf("a repeat that names its version says %q", said)
+	}
 	g.Run("dataset", "rm", "calib@1")
 }
 

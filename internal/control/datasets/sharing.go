@@ -73,18 +73,33 @@ func (svc *Service) beginSeal(ctx context.Context, r pebble.Reader, req *api.Add
 	return seal, err
 }
 
-// inheritReaders gives a new version the groups that read the last restricted one, in place of those of whoever adds it.
+// inheritReaders gives a new version the groups that read the last restricted one without a share, in place of those of whoever adds it.
+// An extension keeps them all. Other files go only to those of them that would have got them anyway.
 func inheritReaders(r pebble.Reader, caller *catalog.Caller, req *api.AddDatasetRequest, l *Listing) error {
 	if _, err := catalog.Standing(r, req.GetName(), caller); err != nil || !l.Seal.GetRestricted() || req.GetPrivate() {
 		return err
 	}
-	versions, err := catalog.Versions(r, req.GetName())
-	if i := slices.IndexFunc(versions, func(h *catalog.Header) bool { return h.GetSeal().GetRestricted() }); i >= 0 {
-		l.Seal.Groups = slices.DeleteFunc(versions[i].GetSeal().GetGroups(), func(group string) bool {
-			return l.Private && !slices.Contains(l.Seal.GetGroups(), group)
+	last, err := catalog.LastRestricted(r, req.GetName())
+	if last != nil && (!last.GetRemoved() || caller.Owns(last.GetDataset())) {
+		l.Seal.Groups = slices.DeleteFunc(last.GetSeal().GetGroups(), func(group string) bool {
+			return (l.Private || req.GetExtends() == 0) && !slices.Contains(l.Seal.GetGroups(), group)
 		})
 	}
 	return err
+}
+
+// CheckReader refuses a caller who may not now read a version that a task was submitted with. No share reaches
+// one that has been removed, so others than its owners must also be readers of one that remains.
+func CheckReader(ctx context.Context, r pebble.Reader, ref string) error {
+	h, err := catalog.Recall(r, ref)
+	if err = cmp.Or(err, CheckSeer(ctx, h)); err != nil || !h.GetRemoved() || !h.GetSeal().GetRestricted() || callerOf(ctx).Owns(h.GetDataset()) {
+		return err
+	}
+	last, err := catalog.LastRestricted(r, h.GetDataset().GetName())
+	if last.GetRemoved() {
+		return record.Refuse(record.ErrDenied, "the dataset %s was another user's, and has been removed", ref)
+	}
+	return cmp.Or(err, CheckSeer(ctx, last))
 }
 
 // sharedRefs says what a request to share NAME or NAME@VERSION is logged as. The log takes a bare name for every version that

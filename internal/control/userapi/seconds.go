@@ -317,8 +317,7 @@ func checkSecondsReader(ctx context.Context, r pebble.Reader, spec *api.TaskSpec
 		if in.GetTask() != 0 {
 			_, err = readChain(ctx, r, in.GetTask())
 		} else {
-			h, recallErr := catalog.Recall(r, in.GetDataset())
-			err = cmp.Or(recallErr, datasets.CheckSeer(ctx, h))
+			err = datasets.CheckReader(ctx, r, in.GetDataset())
 		}
 		if err != nil {
 			return err

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/datasets"
 	"example.org/tess/internal/control/frontend"
 	"example.org/tess/internal/control/queue"
@@ -74,8 +73,7 @@ func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
 // checkInputsReader refuses a caller who may not now read all that a task runs over.
 func checkInputsReader(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) error {
 	for _, ref := range spec.GetDatasets() {
-		h, err := catalog.Recall(r, ref)
-		if err = cmp.Or(err, datasets.CheckSeer(ctx, h)); err != nil {
+		if err := datasets.CheckReader(ctx, r, ref); err != nil {
 			return err
 		}
 	}
