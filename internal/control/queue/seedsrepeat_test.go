@@ -1,0 +1,23 @@
+package queue
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/bugtest"
+)
+
+func TestSeedsAfterTheGridHasRunOutOfThem(t *testing.T) {
+	const steps = 100_000
+	c := Counters{Seeds: &api.Seeds{Key: 7, First: api.MaxSeed - steps}}
+	distinct := map[uint64]bool{}
+	for task := range uint64(2) { // the last before they run out, and the next
+		info := &Info{Seeds: &api.Seeds{Key: task}, SeedsPerJob: steps}
+		c.takeSeeds(info, steps)
+		seeds := info.SeedsOf(0)
+		for step := range steps {
+			distinct[seeds.Of(step)] = true
+		}
+	}
+	bugtest.Shows(t, len(distinct) < 2*steps, "3325: two tasks in a row share seeds", len(distinct))
+}
