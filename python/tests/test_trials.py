@@ -94,6 +94,11 @@ def test_an_array_of_rare_events_is_named(number):
     assert flaw(search, rare={"result['found']"}).startswith("result['found'] is an array whose shape follows")
 
 
+@pytest.mark.xfail(reason="2390: with one event, a maximum is a sum", raises=AssertionError, strict=True)
+def test_the_maximum_of_a_rare_selection_is_named():
+    assert flaw(lambda events: ak.max(events.x[events.number == 3]))
+
+
 def test_a_reduce_of_the_users_may_do_as_it_likes_with_constants():
     assert flaw(lambda e: 1, reduce=lambda a, b: a + b) == ""
 

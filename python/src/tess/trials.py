@@ -124,7 +124,7 @@ class Trial:
         return (
             f"{way}{list(at) or ''} is not a sum over events: it is {whole[way][at]} for {len(entries)} of them at "
             f"once, and {joined[way][at]} from two parts. Keep constants, means and extremes out of the result, "
-            "or give a reduce= of your own"
+            "take any seed from chunk.seed, or give a reduce= of your own"
         )
 
     def _shuffled(self, entries: Any, turn: int) -> Flat:
