@@ -16,7 +16,7 @@
 | Judge a user's own `reduce` | It is the way to count ranges on purpose. |
 | Shuffle ranges of under 12 events | A fixed seed was refused with one event. These are repeated instead, and only wholly constant values are refused. |
 
-It is a check of samples. It misses a mean or a maximum of a selection that has hardly any event in the ranges that are tried, and one of random numbers. Counts that come only from a fixed seed, which every range repeats, may be refused. A function that cannot run in a fork, as with numba's OpenMP threads, gives `Unchecked`; one that hangs there costs each process a minute or more, once.
+It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each event several times. Both miss a mean that is mostly random noise. Counts that come only from a fixed seed, which every range repeats, may be refused. A function that cannot run in a fork, as with numba's OpenMP threads, gives `Unchecked`; one that hangs there costs each process ten seconds or more, once.
 
 **Test.** `test_trials.py`. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.
 

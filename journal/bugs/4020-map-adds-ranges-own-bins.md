@@ -6,8 +6,8 @@
 
 **Cause.** Edges were known only by being equal in two ranges.
 
-**Fix.** Evenly rising ones count too. The [trials](2390-map-adds-constants.md) find counts that come without their edges.
+**Fix.** The [trials](2390-map-adds-constants.md) find such edges, and counts that come without them. Refusing any evenly rising array was tried, and [failed sound work](4124-scale-scan-taken-for-edges.md).
 
-**Test.** `test_edges_that_each_range_has_chosen_are_refused`, `test_what_is_no_sum_is_named`.
+**Test.** `test_what_is_no_sum_is_named`.
 
-**Cost.** None.
+**Cost.** That of the trials.

@@ -138,10 +138,13 @@ def test_other_objects_and_other_bins_of_root_are_refused(root):
             adding.add(a, b)
 
 
-def test_edges_that_each_range_has_chosen_are_refused():
-    a, b = (dict(zip(("counts", "edges"), np.histogram(x, 4), strict=True)) for x in ([1, 2, 7], [3, 9]))
-    with pytest.raises(TypeError, match="the edges"):
-        adding.add(a, b)
+def test_sums_that_rise_evenly_are_no_edges():
+    a, b = ({"counts": np.full(4, n), "sums": n * np.linspace(0.9, 1.1, 5)} for n in (10, 30))
+    assert adding.add(a, b)["sums"][2] == 40
+
+
+def test_a_vector_of_root_is_added(root):
+    assert list(adding.add(*(root.TVectorD(2, np.array([x, 1.0])) for x in (2, 3)))) == [5, 2]
 
 
 def test_labels_on_one_of_two_axes_outlast_an_empty_first_range(root):

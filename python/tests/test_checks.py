@@ -181,7 +181,7 @@ CASES = {
         r"cannot join result\['edges'\], the edges of",
     ),
     "counts that rise, beside shorter ones": (
-        "fn = lambda events: {'a': np.arange(3.0) * events.number[-1], 'b': np.full(2, len(events)),\n"
+        "fn = lambda events: {'a': np.arange(3.0) * np.sum(events.number), 'b': np.full(2, len(events)),\n"
         "    'c': np.arange(5.0) * len(events)}",
         r"^gave {'a'",
     ),
@@ -287,7 +287,7 @@ for counting in (
     "a pool that is started by spawn",
 ):
     CASES[counting] = CASES[counting][0] + "\noptions['reduce'] = lambda a, b: a + b", CASES[counting][1]
-STILL_OPEN = {  # 1336 and 2062, 2062, and 2065
+STILL_OPEN = {
     "the order of a set that only a rare event shows": (
         "from zlib import crc32\n"
         "fn = lambda events: float(np.where(rare(events), crc32(''.join(set('abcdefgh')).encode()), 0).sum())\n"
@@ -340,7 +340,9 @@ def sessions(request, grid, tmp_path_factory):
 def test_a_session(request, sessions, name):
     if name in STILL_OPEN:
         assert sessions[name].result().startswith(("gave", "refused"))
-        request.applymarker(pytest.mark.xfail(reason="no range that is repeated shows it", strict=True))
+        request.applymarker(
+            pytest.mark.xfail(reason="1336, 2062, 2065: no range that is repeated shows it", strict=True)
+        )
     assert re.search(CASES[name][1], printed := sessions[name].result()), printed
 
 

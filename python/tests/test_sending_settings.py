@@ -228,6 +228,13 @@ def test_a_table_or_a_message_under_a_flag_is_accepted(tmp_path, body):
     assert got == expected
 
 
+@pytest.mark.xfail(reason="2163: any other call of ROOT's counts as a setting", raises=AssertionError, strict=True)
+def test_a_table_is_accepted_beside_any_idle_call(tmp_path):
+    body = "if TABLE is None:\n        TABLE = [1]\n        ROOT.gROOT.__repr__()\n    return TABLE"
+    expected, got = with_root(tmp_path, ONCE + body, TRIED)
+    assert got == expected
+
+
 @pytest.mark.parametrize(("last", "printed"), [("", "7\n"), ("STEPS['a']()", "the import of mine stopped")])
 def test_an_import_may_stop_before_it_only_names_a_function(tmp_path, last, printed):
     module = f"import numpy as np\n{STOPS}def fn():\n    np.setbufsize(16)\n    return GAIN\n"

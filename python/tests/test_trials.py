@@ -2,6 +2,7 @@
 
 import collections
 import random
+import signal
 import time
 
 import awkward as ak
@@ -9,7 +10,7 @@ import numpy as np
 import pytest
 
 import tess
-from tess import parcel, trials
+from tess import forks, parcel, trials
 
 RNG = np.random.default_rng(1)
 EVENTS = ak.Array({"number": np.arange(600), "x": RNG.exponential(30, 600), "w": RNG.normal(0, 1, 600).astype("f4")})
@@ -17,9 +18,8 @@ EVENTS = ak.Array({"number": np.arange(600), "x": RNG.exponential(30, 600), "w":
 
 def flaw(fn, reduce=None, events=EVENTS, rare=frozenset()):
     work = parcel.Work(fn, reduce, None, None, True, tess.chunk.is_wanted(fn))
-    return trials.Trial(work, {}, events, tess.Chunk(last=len(events), file_seed=7)).flaw(
-        min(len(events), 300), len(events), rare
-    )
+    trial = trials.Trial(work, {}, events, tess.Chunk(last=len(events), file_seed=7))
+    return min(trial.flaws(min(len(events), 300), len(events), rare).values(), default="")
 
 
 def smeared(events, rng):
@@ -44,13 +44,17 @@ class Extremes:
 NO_SUMS = {
     "result['lumi']": lambda e: {"n": len(e), "lumi": 59.7},
     "result['tiny']": lambda e: {"n": 1e9 * len(e), "tiny": 1e-12},
-    "result[1]": lambda e: np.array([random.random(), 59.7]),
-    "result['a']['centres'][0]": lambda e: {"a": {"centres": ak.Array([0.5, 1.5])}},
+    "result[1]": lambda e: np.array([len(e) * random.random(), 59.7]),
+    "result['a']['centres']": lambda e: {"a": {"centres": ak.Array([0.5, 1.5])}},
     "result['mean']": lambda e: {"mean": ak.mean(e.x)},
     "result['most']": lambda e: {"most": ak.max(e.x)},
     "result['error']": lambda e: {"error": np.sqrt(ak.sum(e.w**2))},
-    "result['density'][0]": lambda e: {"density": np.histogram(e.x.to_numpy(), 5, (0, 100), density=True)[0]},
+    "result['density']": lambda e: {"density": np.histogram(e.x.to_numpy(), 5, (0, 100), density=True)[0]},
     "result['own bins']": lambda e: {"own bins": np.histogram(e.x.to_numpy(), 20)[0]},
+    "result['near 0']": lambda e: {"near 0": ak.mean(e.w)},
+    "result['smeared']": lambda e: {"smeared": ak.mean(e.x * RNG.normal(1, 0.02, len(e)))},
+    "result['rare']": lambda e: {"n": n, "rare": 59.7} if (n := ak.sum(e.number == 3)) else None,
+    "result['edges']": lambda e: dict(zip(("n", "edges"), np.histogram(e.x.to_numpy(), 4), strict=True)),
     "result['xsec']": lambda e, chunk: smeared(e, np.random.default_rng(chunk.seed)) | {"xsec": 2},
 }
 SOUND = {
@@ -94,9 +98,36 @@ def test_an_array_of_rare_events_is_named(number):
     assert flaw(search, rare={"result['found']"}).startswith("result['found'] is an array whose shape follows")
 
 
-@pytest.mark.xfail(reason="2390: with one event, a maximum is a sum", raises=AssertionError, strict=True)
 def test_the_maximum_of_a_rare_selection_is_named():
     assert flaw(lambda events: ak.max(events.x[events.number == 3]))
+
+
+def test_a_function_may_drop_repeated_events():
+    assert flaw(lambda events: len(np.unique(events.number.to_numpy()))) == ""
+
+
+@pytest.mark.xfail(reason="2390: a mean of mere noise looks like a sum of it", raises=AssertionError, strict=True)
+def test_a_mean_of_random_numbers_near_0_is_named():
+    assert flaw(lambda events, chunk: np.random.default_rng(chunk.seed).normal(0, 1, len(events)).mean())
+
+
+def test_a_trial_does_not_wait_long_for_a_lost_thread():
+    trial = trials.Trial(parcel.Work(lambda _: signal.pause(), None, None, None, True), {}, EVENTS, tess.Chunk())
+    with pytest.raises(forks.Lost, match="ended the fork"):
+        forks.run(lambda: trial.flaws(10, 10, patience=1), 300)
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_number_is_refused_only_if_it_has_been_added():
+    def by_file(events, chunk):
+        return {chunk.path: float(ak.mean(events.number))}
+
+    whole, cut = (tess.map(by_file, "tree", columns="number", entries_per_step=n) for n in (2500, 1000))
+    by_event = tess.map(lambda e: dict.fromkeys(e.number.tolist(), 2), "tree", columns="number", entries_per_step=999)
+    assert list(whole.result().values()) == [499.5, 2249.5, 3649.5]
+    assert by_event.result() == dict.fromkeys(range(3800), 2)
+    with pytest.raises(tess.TaskFailed, match="not a sum"):
+        cut.result()
 
 
 def test_a_reduce_of_the_users_may_do_as_it_likes_with_constants():

@@ -8,13 +8,17 @@ from collections.abc import Iterator, Mapping, MutableMapping
 from contextlib import suppress
 from typing import Any, NoReturn
 
-from tess import rootsums
+from tess import comparing, rootsums
 
 PER_EVENT = "to keep a value for each event, return a list, as from .tolist(); to add arrays, give them a fixed shape"
 
 
 def _refuse(where: str, what: str) -> NoReturn:
     raise TypeError(f"the default reduce cannot join result{where}, {what}; or give a reduce= of your own")
+
+
+def _inner(where: str, key: object) -> str:
+    return f"{where}[{comparing.key_name(key) if 'numpy' in sys.modules else repr(key)}]"
 
 
 def _is_array(value: object) -> bool:
@@ -47,15 +51,13 @@ def _arrays(value: Any) -> Iterator[Any]:
 
 
 def _are_edges(a: Any, b: Any, result: Any) -> bool:
-    """Tell an array that rises evenly, or alike for other events, and is one longer than an axis of another."""
+    """Tell an array that rises, is the same for other events, and is one longer than an axis of another."""
     a, b = _plain(a), _plain(b)
     if not (type(a).__name__ == type(b).__name__ == "ndarray" and a.shape == b.shape and a.ndim == 1 and len(a) > 2):
         return False
     if {a.dtype.kind, b.dtype.kind} - set("iuf") or not (a[1:] > a[:-1]).all():
         return False
-    widths = [one[1:] - one[:-1] for one in (a, b)]
-    is_even = a.dtype.kind == "f" and len(a) > 4 and all(w.max() - w.min() < 1e-4 * w.max() for w in widths)
-    return (is_even or (a == b).all()) and any(len(a) - 1 in getattr(other, "shape", ()) for other in _arrays(result))
+    return (a == b).all() and any(len(a) - 1 in getattr(other, "shape", ()) for other in _arrays(result))
 
 
 def _kinds(value: Any) -> set[str]:
@@ -102,7 +104,7 @@ def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
     """Yield the shape of each array in one range's result, or refuse what could not be joined with another's."""
     if _is_by_key(value):
         for key, item in value.items():
-            yield from shapes(item, f"{where}[{key!r}]")
+            yield from shapes(item, _inner(where, key))
     elif _is_array(value):
         yield where, _shape(value)
     elif isinstance(value, tuple) and type(value).__add__ is tuple.__add__:
@@ -124,19 +126,21 @@ def refuse_per_event(where: str) -> NoReturn:
     _refuse(where, f"an array whose shape follows the range's: {PER_EVENT}")
 
 
-def add(a: Any, b: Any, where: str = "", result: Any = None) -> Any:
+def add(a: Any, b: Any, where: str = "", result: Any = None, added: set[str] | None = None) -> Any:
     """Add numbers, histograms and arrays of one shape, add mappings by key, unite sets and join lists.
 
-    `b` lies at `where` in a range's `result`.
+    `b` lies at `where` in a range's `result`. `added` gains the ways to what both had.
     """
     if a is None or b is None:
         return b if a is None else a
+    if added is not None and not _is_by_key(a):
+        added.add("result" + where)
     if type(a) in (int, float) and type(b) in (int, float):
         return a + b
     if _is_by_key(a) and _is_by_key(b):
         joined = copy.copy(a) if isinstance(a, MutableMapping) else dict(a)
         for key, item in b.items():
-            joined[key] = add(a[key], item, f"{where}[{key!r}]", result or b) if key in a else item
+            joined[key] = add(a[key], item, _inner(where, key), result or b, added) if key in a else item
         return joined
     if isinstance(a, set | frozenset):
         return a | b

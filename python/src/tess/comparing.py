@@ -68,10 +68,17 @@ def _leaves(value: Any, way: str, outer: tuple[int, ...]) -> Iterator[tuple[str,
         for i, part in enumerate([reduced] if isinstance(reduced, str) else reduced[1:5]):
             yield from _leaves(list(part) if isinstance(part, Iterator) else part, f"{way}.{i}", (*outer, id(value)))
     for key, item in parts.items() if parts else ():
-        name = repr(key.item() if isinstance(key, np.generic) else key)
-        if isinstance(key, float | np.floating) or " at 0x" in name:
-            name = f"{key:.4g}" if isinstance(key, float | np.floating) else repr(_rounded(key))
-        yield from _leaves(item, f"{way}[{name}]", (*outer, id(value)))
+        yield from _leaves(item, f"{way}[{key_name(key)}]", (*outer, id(value)))
+
+
+def key_name(key: Any) -> str:
+    """Return how a way spells a key."""
+    if type(key) in (str, int):
+        return repr(key)
+    if isinstance(key, float | np.floating):
+        return f"{key:.4g}"
+    name = repr(key.item() if isinstance(key, np.generic) else key)
+    return repr(_rounded(key)) if " at 0x" in name else name
 
 
 def _rounded(value: object) -> list[object]:

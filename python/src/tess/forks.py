@@ -26,8 +26,8 @@ class Failed(Exception):
     """A fork gave no answer."""
 
 
-class Late(Failed):
-    """A fork ran out of time."""
+class Lost(Failed):
+    """A fork ended, or ran out of time."""
 
 
 def _detach(keep: int) -> None:
@@ -66,11 +66,11 @@ def _start(work: Callable[[Connection], object], alarm: int = 0) -> tuple[int, C
 
 
 def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float) -> Any:
-    answer: object = Failed("ended the fork that it ran in")
+    answer: object = Lost("ended the fork that it ran in")
     with suppress(EOFError, OSError):
         if arguments:
             connection.send(arguments)
-        late = Late(f"had not ended after {seconds:.0f} s in a fork, which lacks the threads of its parent")
+        late = Lost(f"had not ended after {seconds:.0f} s in a fork, which lacks the threads of its parent")
         answer = connection.recv() if connection.poll(seconds) else late
     if isinstance(answer, Failed):
         raise answer

@@ -162,7 +162,7 @@ class MapTask(Task, Generic[T]):
         wrong, gap = caller.verdict(self.id, evidence) if caller else ("", gone)
         if wrong := wrong or evidence.flaw():
             raise TaskFailed(f"{doubt} {wrong}")
-        if evidence.untried and not evidence.flaws and evidence.ranges > 1:
+        if evidence.untried and not evidence.trials and evidence.ranges > 1:
             evidence.gaps.add(f"whether its ranges add up could not be tried, since {min(evidence.untried)}")
         if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
             evidence.gaps.add("not all ranges that reached new code could be sent home")

@@ -38,15 +38,17 @@ class Gleanings:
                 self._remove = weakref.finalize(self, shutil.rmtree, self._folder, ignore_errors=True)
             folder = self._folder
             found = json.loads(run("partial", "--json", "--", str(self._task), folder, self._output, warn="^Fetched.*"))
-            reduce = reduce or self._reduce or (adding.add if ADDS in found.get("merge", [])[2:3] else None)
+            add = functools.partial(adding.add, added=(evidence := Evidence()).added)
+            reduce = reduce or self._reduce or (add if ADDS in found.get("merge", [])[2:3] else None)
             if not reduce:
                 raise UsageError(f"task {self._task} has a reduce of its own, and is another session's: give reduce=")
             joined: list[list[Any]] = [[] for _ in found["groups"]]
-            evidence = Evidence()
             for job in found["jobs"]:
                 so_far = joined[job["group"]]
                 for value in self._values(Path(folder), job, classes, evidence):
                     so_far[:] = [functools.reduce(reduce, [*so_far, value])]
+            if flaw := evidence.flaw():
+                raise TaskFailed(f"the result of task {self._task} may be wrong, since {flaw}")
             if found["state"] == "done":
                 self._remove()
                 self._folder = ""
@@ -59,5 +61,3 @@ class Gleanings:
             if step["files"]:
                 yield from (reader := Reader((folder / step["folder"] / self._output).read_bytes(), classes)).load()
                 evidence.add(reader.evidence())
-                if flaw := evidence.flaw():
-                    raise TaskFailed(f"the result of task {self._task} may be wrong, since {flaw}")

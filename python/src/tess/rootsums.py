@@ -55,6 +55,9 @@ def join(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
 
     if are("TSeqCollection"):
         return _collections(a, b, add)
+    if any(map(are, ("TVectorT<double>", "TVectorT<float>"))) and (a.GetLwb(), a.GetUpb()) == (b.GetLwb(), b.GetUpb()):
+        (joined := copy.deepcopy(a)).Add(b)
+        return joined
     if not any(map(are, ("TH1", "THnBase", "TEfficiency"))):
         raise Unjoinable(f"a {type(a).__name__}: return histograms, numbers or lists")
     for unbinned, other in ((a, b), (b, a)) if are("TH1") else ():

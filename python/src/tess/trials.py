@@ -9,6 +9,7 @@ import errno
 import functools
 import os
 import shutil
+import signal
 import tempfile
 import time
 from collections.abc import Callable, Set
@@ -21,7 +22,7 @@ import numpy as np
 from tess import adding, comparing, forks, parcel, results
 from tess.chunk import Chunk
 from tess.comparing import Flat
-from tess.witness import Evidence
+from tess.witness import ANY_FILE, MOST_FLAWS, Evidence
 
 ROUNDS = 32  # a random number outlasts each with a chance of at most a half, and mostly far less
 _MOST_ENTRIES, _FEWEST_ENTRIES = 10_000, 12
@@ -29,6 +30,9 @@ _ROUNDING = 1e-3  # a sum of so many 32-bit numbers drifts by less
 _CALL_SECONDS = 0.25  # a slower function is tried on fewer entries
 _RANGE_SECONDS = 10  # and never on a whole range that took longer
 _MOST_TRIALS = 6  # in one process
+_SMEARING = 0.05  # random numbers move a mean by less
+_NO_SUM = "is not a sum over events: it"
+_REMEDY = "Keep constants, means and extremes out of the result, seed from chunk.seed, or give a reduce= of your own"
 
 
 def _numbers(value: object) -> Flat:
@@ -43,6 +47,30 @@ def _size(leaf: Any) -> float:
     return float(np.abs(leaf[np.isfinite(leaf)].astype(complex)).sum())
 
 
+def _unmoved(once: object, often: object) -> set[str]:
+    """Return the numbers that would be added, and are about the same for some events as for several copies of each."""
+
+    def is_near(a: Any, b: Any) -> bool:
+        with np.errstate(all="ignore"):
+            return b is not None and a.shape == b.shape and _size(1.0 * a - b) < _SMEARING * _size(a)
+
+    one, other = copy.deepcopy([_numbers(once), _numbers(often)])
+    ways = {way for way, leaf in one.items() if _is_content(way) and is_near(leaf, other.get(way))}
+    try:
+        joined = _numbers(adding.add(once, often)) if ways else {}
+    except TypeError:  # as for edges, which only copies of the same events share
+        return ways
+    return {way for way in ways if is_near(2.0 * one[way], joined.get(way))}
+
+
+def _is_sum(way: str, *sides: Flat) -> bool:
+    """Tell a number to which two parts both contribute, and just what the whole has."""
+    if not all(way in side and side[way].shape == sides[1][way].shape for side in sides):
+        return False
+    whole, left, right = (side[way] for side in sides)
+    return bool(((left != 0) & (right != 0)).any() and np.allclose(left + right, whole, rtol=_ROUNDING, atol=0))
+
+
 class Trial:
     """Calls the function many times, so it belongs in a fork."""
 
@@ -50,22 +78,26 @@ class Trial:
         self._work, self._classes, self._events, self._chunk = work, classes, events, chunk
         self._are_few = len(events) < _FEWEST_ENTRIES  # so that they are repeated, and their order tells nothing
 
-    def flaw(self, count: int, so_far: int, rare: Set[str] = frozenset()) -> str:
-        """Say what does not add up, from the first `count` events, of `so_far` that the process has had.
+    def flaws(self, count: int, so_far: int, rare: Set[str] = frozenset(), patience: int = 0) -> dict[str, str]:
+        """Return Evidence.flaws, from the first `count` events, of `so_far` that the process has had.
 
         If their answer lacks any of the `rare` numbers, the trials that take few calls have all the events.
+        The process ends if it has no first answer after `patience` seconds, as when it waits for a lost thread.
         """
-        entries = np.arange(count)
+        entries, earlier_alarm = np.arange(count), signal.alarm(patience)
         if count < len(self._events) and rare and not rare <= _filled(self._call(entries)):
             entries = np.arange(len(self._events))
-        answer = self._call(entries)
-        if (kept := self._kept(answer, entries, len(entries) / so_far)) or self._work.reduce:
-            return kept
-        if not adding.has_sums(answer):
-            return ""
-        count = 100 if self._are_few else max(count, _FEWEST_ENTRIES)
-        per_event = any(adding.shapes(answer)) and self._per_event(entries)
-        return per_event or self._unlike_its_parts(np.arange(count) % len(self._events))
+        try:
+            answer = self._call(entries)
+        finally:
+            signal.alarm(earlier_alarm)
+        if kept := self._kept(answer, entries, len(entries) / so_far):
+            return {"": kept}
+        if self._work.reduce or not adding.has_sums(answer):
+            return {}
+        among = np.arange(100 if self._are_few else max(count, _FEWEST_ENTRIES)) % len(self._events)
+        found = self._with_copies(answer, entries) or self._unlike_its_parts(among)
+        return {way.replace(repr(self._chunk.path), ANY_FILE): what for way, what in found.items()}
 
     def _call(self, entries: Any, start: int = 0, turn: int = 0) -> Any:
         first, seed = self._chunk.first + turn + start, self._chunk.file_seed
@@ -91,15 +123,28 @@ class Trial:
             return f"{way} grows with each call, so earlier ranges are counted again: make it anew in the function"
         return ""
 
-    def _per_event(self, entries: Any) -> str:
-        """Find an array that is longer if each event comes twice. It takes halves, so as to need no more memory."""
-        for half in filter(len, np.array_split(entries, 2)):
-            once, twice = (dict(adding.shapes(self._call(np.tile(half, times)))) for times in (1, 2))
-            for where in (where for where in once if twice.get(where, once[where]) != once[where]):
-                return f"result{where} is an array whose shape follows the range's: {adding.PER_EVENT}"
-        return ""
+    def _with_copies(self, answer: object, entries: Any) -> dict[str, str]:
+        """Find an array that grows if each event comes twice, or a number that does not. Halves need no more memory."""
+        halves = [half for half in np.array_split(entries, 2) if len(half)]
+        pairs = [(self._call(half), self._call(np.tile(half, 2))) for half in halves]
+        for once, twice in (map(dict, map(adding.shapes, pair)) for pair in pairs):
+            if longer := [f"result{where}" for where in once if twice.get(where, once[where]) != once[where]]:
+                return {way: f"{way} is an array whose shape follows the range's: {adding.PER_EVENT}" for way in longer}
+        suspects = [_unmoved(*pair) for pair in pairs]
+        if any(suspects) and len(pairs) == 2:
+            sides = [_numbers(one) for one in (answer, pairs[0][0], pairs[1][0])]
+            if any(_is_sum(way, *sides) for way in suspects[0]):
+                return {}  # the function drops repeated events
+        dice, found = np.random.default_rng(0), dict[str, str]()
+        for half, ways in zip(halves, suspects, strict=True):
+            for turn in range(1, ROUNDS):
+                if ways := ways - found.keys():
+                    mixed, times = dice.permutation(half), 100 // len(half) if self._are_few else 2 + turn % 3
+                    ways &= _unmoved(self._call(mixed, 0, turn), self._call(np.tile(mixed, times), 0, turn))
+            found |= {way: f"{way} {_NO_SUM} stays as it is if each comes twice. {_REMEDY}" for way in ways}
+        return found
 
-    def _unlike_its_parts(self, among: Any) -> str:
+    def _unlike_its_parts(self, among: Any) -> dict[str, str]:
         """Find a number that has been added, and in every round to more than one call gives, or to less."""
         dice, count = np.random.default_rng(0), len(among)
         suspects: Flat = {}
@@ -108,7 +153,7 @@ class Trial:
             entries = np.sort(dice.permutation(among)[:length])
             cut = int(len(entries) * dice.uniform(0.25, 0.75))
             if not (whole := _numbers(self._call(entries, 0, 2 * turn))):
-                return ""
+                return {}
             parts = self._call(entries[:cut], 0, 2 * turn), self._call(entries[cut:], cut, 2 * turn)
             sides = [whole, *copy.deepcopy([*map(_numbers, parts)]), joined := _numbers(adding.add(*parts))]
             shuffled = functools.cache(functools.partial(self._shuffled, dice.permutation(entries), 2 * turn + 1))
@@ -119,13 +164,13 @@ class Trial:
                     if (signs := signs * (signs == earlier.get(way, signs))).any():
                         suspects[way] = signs
             if not suspects:
-                return ""
-        at = tuple(np.argwhere(suspects[way := min(suspects)])[0].tolist())
-        return (
-            f"{way}{list(at) or ''} is not a sum over events: it is {whole[way][at]} for {len(entries)} of them at "
-            f"once, and {joined[way][at]} from two parts. Keep constants, means and extremes out of the result, "
-            "take any seed from chunk.seed, or give a reduce= of your own"
-        )
+                return {}
+        places = {way: tuple(np.argwhere(signs)[0].tolist()) for way, signs in suspects.items()}
+        return {
+            way: f"{way}{list(at) or ''} {_NO_SUM} is {whole[way][at]} for {len(entries)} of them at once, "
+            f"and {joined[way][at]} from two parts. {_REMEDY}"
+            for way, at in places.items()
+        }
 
     def _shuffled(self, entries: Any, turn: int) -> Flat:
         return _numbers(self._call(entries, 0, turn))
@@ -153,7 +198,7 @@ def _is_content(way: str) -> bool:
     return "['fEntries']" not in way and "['fTsumw" not in way
 
 
-def _apart(work: Callable[[], str]) -> str:
+def _apart(work: Callable[[], object]) -> object:
     """In a fork, keep the made-up ranges from every file and service."""
     forks.shield(offline=True)
     try:
@@ -186,15 +231,15 @@ class Trials:
             return
         self._longest = max(self._longest, count)
         trial, rare = Trial(self._work, self._classes, events, chunk), news if seconds < _RANGE_SECONDS else set()
-        work = functools.partial(trial.flaw, count, self._entries, rare)
+        work = functools.partial(trial.flaws, count, self._entries, rare, 10 + int(10 * min(seconds, 10)))
         try:
-            flaw = forks.run(functools.partial(_apart, work), 60 + 4 * ROUNDS * min(seconds, 2))
+            flaws = forks.run(functools.partial(_apart, work), 60 + 4 * ROUNDS * min(seconds, 2))
         except forks.Failed as error:
-            self._left = 0 if isinstance(error, forks.Late) else self._left - 1
+            self._left = 0 if isinstance(error, forks.Lost) else self._left - 1
             evidence.untried.add(f"in a job the function {error}")
         else:
-            self._left = 0 if flaw else self._left - 1
-            evidence.flaws.add(flaw)
+            self._left = 0 if "" in flaws or len(flaws) > MOST_FLAWS else self._left - 1
+            evidence.add(Evidence(trials=1, flaws=flaws))
 
     def _news(self, answer: object) -> set[str]:
         began = time.monotonic()

@@ -7,6 +7,7 @@ import math
 import pickle
 import platform
 import random
+import re
 import sys
 import zlib
 from collections.abc import Callable, Container
@@ -18,6 +19,8 @@ from typing import Any, NamedTuple, TypeAlias
 from tess.ledger import Lack
 
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
+ANY_FILE = "\0"  # stands for a file's path in the way to a number
+MOST_FLAWS = 100  # a dictionary by event has one for each
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
@@ -50,18 +53,29 @@ class Evidence:
     optional: set[str] = field(default_factory=set)  # the optional columns,
     columns: set[str] = field(default_factory=set)  # and those of them that some file had
     ranges: int = 0  # how many the function was called for
-    flaws: set[str] = field(default_factory=set)  # what each trial found not to add up, or ""
+    trials: int = 0
+    flaws: dict[str, str] = field(default_factory=dict)  # what they found, by the way to it, or by "" if it spoils all
     untried: set[str] = field(default_factory=set)  # why a trial had no outcome
+    added: set[str] = field(default_factory=set)  # the ways at which the default reduce has added two values
 
     def flaw(self) -> str:
         """Say why the sum of the ranges' answers is wrong."""
-        return max(self.flaws, default="") if self.ranges > 1 else ""
+        return min((what for way, what in self.flaws.items() if self._has_added(way)), default="")
+
+    def _has_added(self, way: str) -> bool:
+        starts = {way[:end] for end in range(len(way) + 1) if way[end : end + 1] in ("", "[", ".")}
+        if ANY_FILE in way:
+            pattern = re.compile("|".join(".*".join(map(re.escape, start.split(ANY_FILE))) for start in starts))
+            return any(map(pattern.fullmatch, self.added))
+        return not starts.isdisjoint(self.added) if way else self.ranges > 1
 
     def add(self, other: "Evidence") -> None:
-        for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns"):
+        for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns", "added"):
             getattr(self, name).update(getattr(other, name))
         self.ranges += other.ranges
-        self.flaws = set(sorted(self.flaws | other.flaws)[-1:])  # one is enough, of thousands of jobs
+        self.trials += other.trials
+        outermost = sorted((self.flaws | other.flaws).items(), key=lambda flaw: (flaw[0].count("["), flaw[0]))
+        self.flaws = dict(outermost[:MOST_FLAWS])
         self.untried = set(sorted(self.untried | other.untried)[-1:])
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
         longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)

@@ -76,7 +76,8 @@ def _report(got: receiving.Received | None, _kind: object, error: BaseException,
 
 def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidence: Evidence) -> None:
     rest = iter(values)
-    joined = [functools.reduce(got.value.reduce or adding.add, rest, first) for first in rest]
+    reduce = got.value.reduce or functools.partial(adding.add, added=evidence.added)
+    joined = [functools.reduce(reduce, rest, first) for first in rest]
     evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
     if got.value.is_delivered and evidence.flaw():
         raise ValueError(evidence.flaw())
