@@ -41,39 +41,8 @@ def until(check, seconds, pause=0.3):
     return result
 
 
-def rss(node):
-    """In MB; 0 if the process has gone."""
-    try:
-        return int(re.search(r"VmRSS:\s+(\d+)", Path(f"/proc/{node.pid}/status").read_text())[1]) >> 10
-    except (OSError, TypeError):
-        return 0
-
-
-def cpu(node):
-    """Seconds that the process has computed."""
-    fields = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
 def log(g, node):
     return (g.dir / "logs" / f"{node.name}.log").read_text(errors="replace")
-
-
-def cap_memory(g, mb):
-    """Kills any of the grid's processes that passes mb, as the kernel would on a small host. Returns the list of those."""
-    killed = []
-
-    def watch():
-        while g.dir.exists():
-            for node in g.nodes:
-                if (size := rss(node)) > mb and node.alive():
-                    node.signal(9)
-                    killed.append((node.name, size))
-                    time.sleep(0.2)
-            time.sleep(0.01)
-
-    threading.Thread(target=watch, daemon=True).start()
-    return killed
 
 
 def main(case, *options):

@@ -298,42 +298,6 @@ def point_origin(g, url):
     g.settle()
 
 
-def add_cache(g, name, region, size):
-    host = g.nodes[0].address.split(":")[0]
-    address, token, folder = f"{host}:{free_port(host)}", g.work / f"{name}.token", g.dir / "nodes" / name
-    g.admin.ok("admin", "token", "issue", "cache", name, "--region", region, "--save", token)
-    g.nodes.append(
-        Node(
-            name,
-            "cache",
-            region,
-            0,
-            address,
-            folder,
-            [
-                "tess",
-                "cache",
-                "--dir",
-                str(folder),
-                "--join",
-                f"@{token}",
-                "--listen",
-                address,
-                "--advertise",
-                address,
-                "--size",
-                size,
-            ],
-        )
-    )
-    g.nodes[-1].start()
-    until(
-        lambda: any(n["node"]["name"] == name and n["up"] for n in g.admin.ok("grid", "--json").rows()[0]["nodes"]),
-        30,
-        "the new cache is up",
-    )
-
-
 def retire(g, node, seconds=40):
     """Drain, check, remove, as operating.md says. False if the check never passes or the removal is refused."""
     g.admin.ok("admin", "node", "drain", node.name)
@@ -348,9 +312,20 @@ def retire(g, node, seconds=40):
     return True
 
 
-def slow_links(g):
-    """10 Mb/s gives one job the share that a few hundred have of a real link."""
-    (g.work / "grid.yaml").write_text(
-        re.sub(r"(  - name: r\d\n)", r"\1    link: 10Mb/s\n", g.admin.ok("admin", "layout").text) + "\n"
-    )
-    g.admin.ok("admin", "apply", g.work / "grid.yaml")
+def counter(desk, state_bytes, ticks):
+    """A --checkpoint program that reports each start and each tick of 0.2 s. Its state is a folder with state_bytes that change at every save."""
+    return f'''
+import os, signal, sys, time, urllib.request
+stop = []
+signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
+say = lambda words: urllib.request.urlopen("{desk.curl.split()[-1]}/say/" + words).read()
+i = int(open("state/i").read()) if os.path.exists("state/i") else 0
+say(f"start/{{os.environ['TESS_ATTEMPT']}}/{{i}}")
+while i < {ticks}:
+    if stop:
+        os.makedirs("state", exist_ok=True); open("state/bulk", "wb").write(os.urandom({state_bytes})); open("state/i", "w").write(str(i)); sys.exit(85)
+    time.sleep(0.2); i += 1; say(f"tick/{{i}}")'''
+
+
+def resumed_at(desk):
+    return [int(i) for attempt, i in desk.said("start") if attempt != "1"]
