@@ -30,11 +30,11 @@ func (a *Attempt) finish(done saves.Finished) {
 // A restartPoint is the last moment from which the program could start again.
 type restartPoint struct {
 	stdout, stderr outputs.LogMark
-	ran            time.Duration
+	ran, position  time.Duration
 }
 
 func (a *Attempt) markRestartPoint() {
-	a.restartPoint = restartPoint{a.stdout.Mark(), a.stderr.Mark(), a.progress.Ran}
+	a.restartPoint = restartPoint{a.stdout.Mark(), a.stderr.Mark(), a.progress.Ran, a.progress.Position}
 	a.meter.Abandoned.Take() // no read before it will be made again
 }
 

@@ -28,7 +28,7 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (saves.Finished, erro
 			break // another machine makes one of the runs
 		}
 		a.stdout.Rewind(a.restartPoint.stdout)
-		a.progress.Ran = a.restartPoint.ran
+		a.progress.Ran, a.progress.Position = a.restartPoint.ran, a.restartPoint.position
 		done, err = a.runFrom(ctx, step)
 	}
 	if a.unconfirmed(ctx, err) {

@@ -97,3 +97,18 @@ func TestAStepRunsThreeTimesBeforeItIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+// A run that began ahead of the last save would be stopped for a save that nobody is making.
+func TestAFailedStepRunsAgainFromThePositionOfItsSave(t *testing.T) {
+	m := newMachine(t)
+	b, runs := shell(`[ $1 = 1 ] && exit; `+pause+`exit 7`, "{slice}"), 0
+	b.Program.Slices, b.Program.Checkpoint, b.Program.DiscardFiles, b.MaySkip, b.Tries = 2, "state", true, 1, lastTry
+	m.runDisturbed(b, Options{}, func(a *Attempt) {
+		if runs++; runs <= 3 && a.progress.Position != 0 { // the fourth line of stderr says that it is left out
+			t.Errorf("run %d begins at %s, and nothing has been saved", runs, a.progress.Position)
+		}
+	}).gives(nil)
+	if runs < 3 {
+		t.Errorf("the step ran %d times", runs)
+	}
+}
