@@ -12,7 +12,8 @@ from specs_lib import Door, Rucio
 
 def case():
     held = {f"f{i}.root": b"event %d\n" % i for i in range(4)}
-    hashed = {n: "data/{}{1}/{}{3}/".format(*hashlib.md5(f"data:{n}".encode()).hexdigest()) + n for n in held}
+    sums = {n: hashlib.md5(f"data:{n}".encode()).hexdigest() for n in held}
+    hashed = {n: f"data/{md5[:2]}/{md5[2:4]}/{n}" for n, md5 in sums.items()}
     own = hashed if CONTROL else {n: f"data/RAW/set/{n}" for n in held}
     disk, tape = (
         Door({hashed[n]: b for n, b in held.items()}),

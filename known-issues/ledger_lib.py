@@ -23,11 +23,6 @@ def submit(*words):
     return tess("submit", *words).stdout.strip()
 
 
-def manifest(task):
-    tess("get", task, f"got{task}")
-    return json.loads(Path(f"got{task}/manifest.json").read_text())
-
-
 def case(main, *options):
     """main returns whether the bug shows, and what it saw."""
     work = Path(tempfile.mkdtemp(prefix="ledger-"))

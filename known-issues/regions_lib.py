@@ -61,26 +61,6 @@ def history(client, task, job):
     ]
 
 
-def ticker(desk, ticks):
-    """A --checkpoint program. It says start/JOB/ATTEMPT/TICK at each start, and done/JOB/ATTEMPT at its end. A tick is 0.2 s."""
-    return [
-        "python3",
-        "-c",
-        f'''
-import os, signal, sys, time, urllib.request
-stop = []
-signal.signal(signal.SIGTERM, lambda *_: stop.append(1))
-def say(*words): urllib.request.urlopen("/".join(["{desk.curl.split()[-1]}/say", words[0], os.environ["TESS_JOB"], os.environ["TESS_ATTEMPT"], *map(str, words[1:])])).read()
-i = int(open("state").read()) if os.path.exists("state") else 0
-say("start", i)
-while i < {ticks}:
-    if stop:
-        open("state", "w").write(str(i)); sys.exit(85)
-    time.sleep(0.2); i += 1
-say("done")''',
-    ]
-
-
 def starts(desk, job):
     """Each attempt of a job, in order, with the ticks at which its program started. All but the first follow a save."""
     found = {}

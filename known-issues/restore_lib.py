@@ -39,6 +39,25 @@ def bring_back(g, backup, program=NEW):
     return p.returncode, p.stderr
 
 
+def start_drill(g, backup, *flags):
+    """Restores beside the live grid, at a spare address, and runs the command that `restore` prints. None if that is refused."""
+    address, folder = free_address(g), g.dir / "nodes" / "drill"
+    if show(g.admin, "admin", "restore", backup, "--dir", folder, "--address", address, *flags).code != 0:
+        return None
+    n = Node(
+        "drill",
+        "drill",
+        "",
+        0,
+        address,
+        folder,
+        [NEW, "matchmaker", "--dir", str(folder), "--listen", address, "--advertise", address],
+    )
+    g.nodes.append(n)
+    n.start()
+    return n
+
+
 def pause(nodes, seconds):
     for n in nodes:
         n.signal(signal.SIGSTOP)

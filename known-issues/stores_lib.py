@@ -18,6 +18,12 @@ def writer(size, before=""):
     return ("--output", "out", "--", "sh", "-c", f"{before} head -c {size} /dev/urandom > out; md5sum < out")
 
 
+def produce(user, jobs, size, *flags):
+    task = submit(user, "--count", jobs, *flags, *writer(size))
+    assert done(user, task), f"task {task} did not end: {user.once('why', task).text}"
+    return task
+
+
 def whole(folder):
     """How many outputs in a fetched folder match the md5 in their logs."""
     return sum(

@@ -104,7 +104,7 @@ func TestAFailedStepRunsAgainFromThePositionOfItsSave(t *testing.T) {
 	b, runs := shell(`[ $1 = 1 ] && exit; `+pause+`exit 7`, "{slice}"), 0
 	b.Program.Slices, b.Program.Checkpoint, b.Program.DiscardFiles, b.MaySkip, b.Tries = 2, "state", true, 1, lastTry
 	m.runDisturbed(b, Options{}, func(a *Attempt) {
-		if runs++; runs <= 3 && a.progress.Position != 0 { // the fourth line of stderr says that it is left out
+		if runs++; runs <= 3 && a.progress.Position != 0 { // a fourth cue is quoted in the reason for leaving it out
 			t.Errorf("run %d begins at %s, and nothing has been saved", runs, a.progress.Position)
 		}
 	}).gives(nil)
