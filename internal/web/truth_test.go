@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/bugtest"
 	"example.org/tess/internal/web"
 )
 
@@ -32,4 +33,18 @@ func TestWhatIsShownIsWhatRan(t *testing.T) {
 	b := newBrowser(t, proxy, secret)
 	b.open("task?id=" + task)
 	b.shows("dd code", "echo one\n\techo", "a    b")
+}
+
+func TestARetryThatHasBeenRetriedOffersNoRetry(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	ada := g.As("ada")
+	ada.Write(ada.Work, "p", []byte("false"))
+	task, _, _ := ada.Try("submit", "--wait", "--no-hold", "--send", "p", "--", "sh", "p")
+	retry := ada.Run("retry", strings.TrimSpace(task))
+	ada.Try("wait", retry)
+	ada.Write(ada.Work, "p", []byte("true"))
+	ada.Run("wait", ada.Run("retry", strings.TrimSpace(task), "--send", "p"))
+	_, body := get(t, serveAs(t, g, "ada")+"task?id="+retry)
+	bugtest.Shows(t, strings.Contains(body, "Retry 1 failed job"), "3332: a retry's page offers a Retry that does nothing", body)
 }

@@ -8,7 +8,7 @@
 
 **Fix.** A tree with as many entries is a copy too if it repeats a column that is named like a sum, whatever the tree or the column is now called. Histograms and `TParameter`s are compared, and so are friends. Taking any equal column for a copy was rejected, since each range may rightly repeat a run's number or a cross-section.
 
-Still unseen: a sum that is rescaled, moved between a tree and a histogram, or written in another format; and a count that is copied beside a range's own sum.
+Still unseen: a sum that is rescaled, moved into a tree or a histogram's later bins, or written in another format; and a count that is copied beside a range's own sum.
 
 **Test.** `rootfile.TestACopyOfATreeIsToldFromARangesOwn`, `TestACopyOfAHistogramOrAParameterIsToldFromARangesOwn`, `job.TestAFriendsTreeThatTwoRangesCopyFailsTheJob`. The files `own-count`, `own-scales`, `own-vector` and `own-name` held the file's whole sum, and so were such copies. They now lack it, and `copy-but-count` and `copy-renamed` have it.
 

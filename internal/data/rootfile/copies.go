@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"math"
 	"reflect"
 	"regexp"
 	"slices"
@@ -28,6 +29,7 @@ type sample map[string][]float32
 // Only its name tells a sum from a number that every range may repeat, such as a run's or a cross-section.
 var (
 	namesWeights = regexp.MustCompile(`(?i)sum|weight|^sow`)
+	namesSum     = regexp.MustCompile(`(?i)sum.*w|w.*sum|^sow|total.*weight`)
 	namesCount   = regexp.MustCompile(`(?i)count|total|events|nevt|ngen|processed`)
 	namesLabel   = regexp.MustCompile(`(?i)run|lumi|xs|cross|id$|year|era$|^is|mass|energy|number|version|factor|eff`)
 )
@@ -45,7 +47,9 @@ func repeats(values, original []float32) bool {
 // isCopyOf reports whether an object that is like another would count that one's numbers again.
 func (t tree) isCopyOf(original tree) bool {
 	ours, theirs, renamed := t.Sample, original.Sample, t.name() != original.name()
-	if t.Summed {
+	if t.Summed && !original.Summed {
+		return hasSumOf(ours[""], original)
+	} else if t.Summed {
 		return isCopiedSum(ours[""], theirs[""], renamed)
 	}
 	const fewMore = 2
@@ -72,6 +76,29 @@ func (t tree) isCopyOf(original tree) bool {
 	return !renamed && !differs && (ours.within(theirs) || theirs.within(ours))
 }
 
+// hasSumOf reports whether a bin holds the total of one of a short tree's sums.
+func hasSumOf(bins []float32, original tree) bool {
+	for name, values := range original.Sample {
+		var total float64
+		for _, v := range values {
+			total += float64(v)
+		}
+		isTotal := func(bin float32) bool { return math.Abs(float64(bin)-total) < 3e-7*math.Abs(total) } // each was rounded
+		if int64(len(values)) == original.Entries && namesSum.MatchString(name) && total != 1 && slices.ContainsFunc(bins[:min(len(bins), firstBins)], isTotal) {
+			return true
+		}
+	}
+	return false
+}
+
+// firstBins is where a histogram keeps a file's sums. Among all its bins, one might have that number by chance.
+const firstBins = 4
+
+// mayCopy reports whether an object could hold another's numbers.
+func (t tree) mayCopy(original tree) bool {
+	return t.like(original) || t.Summed && original.Entries <= sampled
+}
+
 // isCopiedSum compares two histograms' bins. Two ranges' own cannot both have all of the file's fullest bin,
 // so that one shows a copy in which other bins have been filled.
 func isCopiedSum(bins, original []float32, renamed bool) bool {
@@ -85,7 +112,8 @@ func isCopiedSum(bins, original []float32, renamed bool) bool {
 	if renamed {
 		return len(bins) == len(original) && sameNumbers(bins, original) && original[fullest] != 1
 	}
-	return bins[fullest] == original[fullest]
+	const first, notable = 1, 100 // the sum of squares that follows a sum of weights may be larger, but a spectrum's first bin may hold one event
+	return bins[fullest] == original[fullest] || min(len(bins), len(original)) > first && original[first] >= notable && bins[first] == original[first]
 }
 
 // within reports whether another has each column in which s has numbers.
@@ -148,9 +176,9 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 	made = slices.DeleteFunc(made, func(m tree) bool { // a part of one tree is no copy of another
 		namesake := func(t tree) bool { return t.name() == m.name() }
 		isRenamed := !slices.ContainsFunc(suspects, namesake)
-		return !slices.ContainsFunc(suspects, func(t tree) bool { return m.like(t) && (isRenamed || namesake(t)) })
+		return !slices.ContainsFunc(suspects, func(t tree) bool { return m.mayCopy(t) && (isRenamed || namesake(t) || m.Summed != t.Summed) })
 	})
-	suspects = slices.DeleteFunc(suspects, func(t tree) bool { return !slices.ContainsFunc(made, t.like) })
+	suspects = slices.DeleteFunc(suspects, func(t tree) bool { return !slices.ContainsFunc(made, func(m tree) bool { return m.mayCopy(t) }) })
 	if len(suspects) == 0 {
 		return nil, err
 	}
@@ -162,7 +190,7 @@ func (rd *Reader) Copies(ctx context.Context, original, output File) (paths []st
 		suspects = withSamples
 	}
 	for _, t := range suspects {
-		if slices.ContainsFunc(made, func(m tree) bool { return m.like(t) && m.isCopyOf(t) }) {
+		if slices.ContainsFunc(made, func(m tree) bool { return m.mayCopy(t) && m.isCopyOf(t) }) {
 			paths = append(paths, t.Path)
 		}
 	}

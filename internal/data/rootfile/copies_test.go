@@ -88,3 +88,15 @@ func TestACopyOfAHistogramOrAParameterIsToldFromARangesOwn(t *testing.T) {
 		}
 	}
 }
+
+func TestASumThatIsMovedIntoARangesOwnHistogramIsACopy(t *testing.T) {
+	var c Reader
+	file := func(name string) File { return fileOf(read(t, "testdata/skims/"+name+".root")) }
+	for pair, want := range map[[2]string][]string{
+		{"source-tree", "sums-of-runs"}: {"Runs"}, {"sums-squares", "sums-filled-on"}: {"cutflow"}, {"source-tree", "sums-own"}: nil, {"sums-squares", "sums-own"}: nil,
+	} {
+		if got, err := c.Copies(t.Context(), file(pair[0]), file(pair[1])); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s: %q, %v", pair, got, err)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents(t *testing.T) {
@@ -17,4 +19,10 @@ func TestAFriendOfAFileWithSeveralTreesMustHaveItsEvents(t *testing.T) {
 			t.Errorf("%s: %s", name, got)
 		}
 	}
+}
+
+func TestAnotherSamplesFileWithNoEventNumbersIsNoFriend(t *testing.T) {
+	file, other := fileOf(read(t, "testdata/skims/source-tree.root")), fileOf(read(t, "testdata/skims/friend-with-sum-tree.root"))
+	_, err := new(Reader).Befriend(t.Context(), file, other, "")
+	bugtest.Shows(t, err == nil, "2530: another sample's file passes if it has as many entries", err)
 }

@@ -73,6 +73,8 @@ def write_sums(name: str, bins: list[float], parameter: float, at: str = "cutflo
 write_sums("source", [1000.5, 100, 0], 1000.5)
 write_sums("filled-on", [1000.5, 100, 7], 400)
 write_sums("renamed", [1000.5, 100, 0], 400, at="before")
+write_sums("of-runs", [-12.1, 40, 0], 400)
+write_sums("squares", [1000.5, 6000, 0], 1)
 write_sums("own", [400, 40, 0], 400)
 with uproot.recreate("sums-by-uproot.root") as file:
     file["cutflow"] = uproot.open("sums-source.root:cutflow")
