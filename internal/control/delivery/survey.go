@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -15,13 +17,21 @@ func (svc *Service) markTop(ctx context.Context, to *api.Destination, store stri
 	probe := rand.Text()
 	var others []string
 	for _, n := range svc.liveStores() {
-		if n.GetName() != store {
+		if n.GetName() != store && !hasAnotherThere(svc.Front.Directory().GetLayout(), to, n.GetName()) {
 			others = append(others, n.GetName())
 		}
 	}
 	return survey(to, store, others, func(store string, step api.Survey_Step) (*api.TopView, error) {
 		result, err := svc.ask(ctx, store, &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: step, Probe: probe}}, nil)
 		return result.GetTop(), err
+	})
+}
+
+// hasAnotherThere reports whether a destination's path is, for a store, that of another destination only, as when two sites name their disks alike.
+func hasAnotherThere(l *api.Layout, to *api.Destination, store string) bool {
+	return !to.ReachedBy(store) && slices.ContainsFunc(l.GetDestinations(), func(other *api.Destination) bool {
+		return other.ReachedBy(store) && path.Clean(other.GetUrl()) == path.Clean(to.GetUrl()) &&
+			!slices.ContainsFunc(to.GetStores(), other.ReachedBy) // a store that reaches both shows that they are one folder
 	})
 }
 

@@ -37,3 +37,18 @@ func TestATopIsMarkedOnlyIfTheStoresAgreeOnIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStoreHasNoSayOnAPathThatIsAnotherDestinationForIt(t *testing.T) {
+	to := &api.Destination{Url: "/results", Stores: []string{"1"}}
+	for other, want := range map[*api.Destination]bool{
+		{Url: "/results/", Stores: []string{"0"}}:     true,
+		{Url: "/results", Stores: []string{"0", "1"}}: false,
+		{Url: "/results"}:                        false,
+		{Url: "/results", Stores: []string{"2"}}: false,
+		{Url: "/other", Stores: []string{"0"}}:   false,
+	} {
+		if got := hasAnotherThere(&api.Layout{Destinations: []*api.Destination{to, other}}, to, "0"); got != want {
+			t.Errorf("beside %v: %t", other, got)
+		}
+	}
+}
