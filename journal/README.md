@@ -151,6 +151,7 @@ Many entries end with the exact rules and thresholds of release 0.7, which the m
 - [Separate machines against virtual time](machines.md)
 - [The heavy night on separate machines](heavy-machines.md)
 - [Hunting flaky tests](flaky-tests.md)
+- [What the testers of 0.7.0 and its fixes found](finds.md)
 - [From one job's exit to the next one's start](turnover.md)
 - [Checking the promises under load](promises.md)
 - [What the checker's warnings were](warnings.md)

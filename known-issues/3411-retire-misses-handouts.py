@@ -36,7 +36,7 @@ def main():
         retired = until(lambda: a.once("admin", "key", "retire").code == 0, 15, pause=1)
         time.sleep(5)
         desk.open("end")
-        a.once("wait", task, "--timeout", "60s").code
+        a.once("wait", task, "--timeout", "60s")
         print(*(history(a, task, j) for j in (0, 1)), sep="\n")
         runs, states = len(desk.said("start")), [j["state"] for j in jobs(a, task)[:2]]
         text = f"retire {'succeeded' if retired else 'refused'} while 2 jobs ran; they were started {runs} times and are {states}"

@@ -1,0 +1,31 @@
+# What the testers of 0.7.0 and its fixes found
+
+Independent model testers each took one part. The first three had release 0.7.0 for up to an hour. The others had the fixes, for 10 to 30 minutes.
+Rank 1 loses data, gives a wrong result, opens a hole or stops work under plain use or an ordinary fault. Rank 2 needs a rarer trigger, and rank 3 is the rest. The ranks are model-labelled.
+
+| Part | Bugs | Rank 1 | Rank 2 | Rank 3 | Caused by a fix |
+|---|---|---|---|---|---|
+| The core, with a checked record | 4000 to 4010 | 3 | 7 | 1 | |
+| Clients and connectors | 4020 to 4032 | 3 | 10 | 0 | |
+| Operators' tools | 4040 to 4057 | 0 | 9 | 9 | |
+| Fixes to stores | 4060 to 4063 | 0 | 2 | 2 | 2 |
+| Fixes to pilots | 4080 to 4086 | 1 | 2 | 4 | 3 |
+| Fixes to saves and dispatch | 4100 to 4105 | 1 | 4 | 1 | 5 |
+| Fixes to analyses | 4120 to 4128 | 2 | 4 | 3 | 5 |
+| Fixes to stores, under load | 4140 to 4146 | 1 | 3 | 2 | 2 |
+| Fixes to access and deliveries | 4160 to 4170 | 1 | 6 | 4 | 5 |
+
+4005 and 4040 are one bug. The finds are not yet falling. Half of what the testers of fixes found came from a fix, and most of the rest was another route to the bug that had been fixed.
+Those testers only read many of the fixes, and the mends of their own finds have had no tester.
+
+## What the fixes cost
+
+`taskset -c 0-11 tessbench jobs --jobs 10000` ran on a quiet machine of 32 AMD EPYC cores, on 0.7.0 and on `21acfa5d` in turn.
+
+| | 0.7.0 | With the fixes |
+|---|---|---|
+| Trivial jobs a second | 1,589; 1,692; 1,536 | 1,595; 1,653; 1,349 |
+| A pilot's CPU for each, in ms | 3.7; 3.5; 3.8 | 3.7; 3.6; 4.3 |
+
+The medians are equal. In the worst run every role was slower, and the machine waited longest for its host's cores.
+These jobs send no files and save nothing, so they show neither the new checksums nor the new syncs. Those, and a night, have not been measured.
