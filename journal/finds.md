@@ -14,9 +14,10 @@ Rank 1 loses data, gives a wrong result, opens a hole or stops work under plain 
 | Fixes to analyses | 4120 to 4128 | 2 | 4 | 3 | 5 |
 | Fixes to stores, under load | 4140 to 4146 | 1 | 3 | 2 | 2 |
 | Fixes to access and deliveries | 4160 to 4170 | 1 | 6 | 4 | 5 |
+| The mends of those finds | 4180 to 4185 | 0 | 2 | 4 | 6 |
 
-4005 and 4040 are one bug. The finds are not yet falling. Half of what the testers of fixes found came from a fix, and most of the rest was another route to the bug that had been fixed.
-Those testers only read many of the fixes, and the mends of their own finds have had no tester.
+4005 and 4040 are one bug. The finds are not yet falling. Over half of what the testers of fixes found came from a fix, and most of the rest was another route to the bug that had been fixed.
+Those testers only read many of the fixes.
 
 ## What the fixes cost
 
