@@ -2703,6 +2703,7 @@ type Lineage struct {
 	LeftOut       []*Omission            `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // at most 10,000
 	MoreLeftOut   uint64                 `protobuf:"varint,3,opt,name=more_left_out,json=moreLeftOut,proto3" json:"more_left_out,omitempty"` // beyond those
 	EqualInputs   []*EqualInputs         `protobuf:"bytes,4,rep,name=equal_inputs,json=equalInputs,proto3" json:"equal_inputs,omitempty"`
+	Reads         []*Reads               `protobuf:"bytes,5,rep,name=reads,proto3" json:"reads,omitempty"` // of as many tasks as there is room for. No answer has them.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2765,6 +2766,74 @@ func (x *Lineage) GetEqualInputs() []*EqualInputs {
 	return nil
 }
 
+func (x *Lineage) GetReads() []*Reads {
+	if x != nil {
+		return x.Reads
+	}
+	return nil
+}
+
+// Reads is what a task ran over, kept for when it has been removed.
+type Reads struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Tasks         []uint64               `protobuf:"varint,2,rep,packed,name=tasks,proto3" json:"tasks,omitempty"` // whose outputs it ran over or merged
+	Files         []uint64               `protobuf:"varint,3,rep,packed,name=files,proto3" json:"files,omitempty"` // or else its files' ids, in runs: each is a first id and a count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reads) Reset() {
+	*x = Reads{}
+	mi := &file_api_tasks_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reads) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reads) ProtoMessage() {}
+
+func (x *Reads) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reads.ProtoReflect.Descriptor instead.
+func (*Reads) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *Reads) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Reads) GetTasks() []uint64 {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *Reads) GetFiles() []uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 // EqualInputs are files of one dataset that have the same bytes, and that a task read as if they were different.
 type EqualInputs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2781,7 +2850,7 @@ type EqualInputs struct {
 
 func (x *EqualInputs) Reset() {
 	*x = EqualInputs{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2862,7 @@ func (x *EqualInputs) String() string {
 func (*EqualInputs) ProtoMessage() {}
 
 func (x *EqualInputs) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2875,7 @@ func (x *EqualInputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EqualInputs.ProtoReflect.Descriptor instead.
 func (*EqualInputs) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EqualInputs) GetTask() uint64 {
@@ -2879,7 +2948,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2891,7 +2960,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2904,7 +2973,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2999,7 +3068,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3080,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3093,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -3079,7 +3148,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3091,7 +3160,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3104,7 +3173,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -3130,7 +3199,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3211,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3224,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -3186,7 +3255,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3198,7 +3267,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3211,7 +3280,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -3317,7 +3386,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3398,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3411,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -3384,7 +3453,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3465,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3478,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -3442,7 +3511,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3454,7 +3523,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3467,7 +3536,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -3494,7 +3563,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3575,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3588,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *UsageRow) GetName() string {
@@ -3590,7 +3659,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3671,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3684,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -3656,7 +3725,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3737,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3750,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -3711,7 +3780,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3792,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3805,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Visit) GetUser() string {
@@ -3804,7 +3873,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3885,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3898,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3970,6 +4039,7 @@ type Dataset struct {
 	Group         string                 `protobuf:"bytes,30,opt,name=group,proto3" json:"group,omitempty"`                             // whose members may do all that the owner may
 	SharedWith    []string               `protobuf:"bytes,31,rep,name=shared_with,json=sharedWith,proto3" json:"shared_with,omitempty"` // further groups that may read it
 	ReadBy        []string               `protobuf:"bytes,32,rep,name=read_by,json=readBy,proto3" json:"read_by,omitempty"`             // only in answers to adding and showing: further groups that read it because they are its makers'
+	Samples       []string               `protobuf:"bytes,33,rep,name=samples,proto3" json:"samples,omitempty"`                         // only in those answers: the datasets that its outputs come from, if it keeps several apart
 	Meta          map[string]string      `protobuf:"bytes,300,rep,name=meta,proto3" json:"meta,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3977,7 +4047,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3989,7 +4059,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4002,7 +4072,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Dataset) GetName() string {
@@ -4075,6 +4145,13 @@ func (x *Dataset) GetReadBy() []string {
 	return nil
 }
 
+func (x *Dataset) GetSamples() []string {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 func (x *Dataset) GetMeta() map[string]string {
 	if x != nil {
 		return x.Meta
@@ -4094,7 +4171,7 @@ type ShareDatasetRequest struct {
 
 func (x *ShareDatasetRequest) Reset() {
 	*x = ShareDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4106,7 +4183,7 @@ func (x *ShareDatasetRequest) String() string {
 func (*ShareDatasetRequest) ProtoMessage() {}
 
 func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4119,7 +4196,7 @@ func (x *ShareDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShareDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShareDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShareDatasetRequest) GetName() string {
@@ -4159,7 +4236,7 @@ type WarmDatasetRequest struct {
 
 func (x *WarmDatasetRequest) Reset() {
 	*x = WarmDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4171,7 +4248,7 @@ func (x *WarmDatasetRequest) String() string {
 func (*WarmDatasetRequest) ProtoMessage() {}
 
 func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4184,7 +4261,7 @@ func (x *WarmDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmDatasetRequest.ProtoReflect.Descriptor instead.
 func (*WarmDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *WarmDatasetRequest) GetName() string {
@@ -4204,7 +4281,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4216,7 +4293,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4229,7 +4306,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -4255,7 +4332,7 @@ type FindAliasesRequest struct {
 
 func (x *FindAliasesRequest) Reset() {
 	*x = FindAliasesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4267,7 +4344,7 @@ func (x *FindAliasesRequest) String() string {
 func (*FindAliasesRequest) ProtoMessage() {}
 
 func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4280,7 +4357,7 @@ func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
 func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *FindAliasesRequest) GetPaths() []string {
@@ -4305,7 +4382,7 @@ type FindAliasesResponse struct {
 
 func (x *FindAliasesResponse) Reset() {
 	*x = FindAliasesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4394,7 @@ func (x *FindAliasesResponse) String() string {
 func (*FindAliasesResponse) ProtoMessage() {}
 
 func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4407,7 @@ func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
 func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *FindAliasesResponse) GetAliases() []string {
@@ -4385,7 +4462,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4474,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4487,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -4437,7 +4514,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4526,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4539,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -4489,7 +4566,7 @@ type ForgetFilesRequest struct {
 
 func (x *ForgetFilesRequest) Reset() {
 	*x = ForgetFilesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4501,7 +4578,7 @@ func (x *ForgetFilesRequest) String() string {
 func (*ForgetFilesRequest) ProtoMessage() {}
 
 func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4514,7 +4591,7 @@ func (x *ForgetFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesRequest.ProtoReflect.Descriptor instead.
 func (*ForgetFilesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ForgetFilesRequest) GetOrigin() string {
@@ -4540,7 +4617,7 @@ type ForgetFilesResponse struct {
 
 func (x *ForgetFilesResponse) Reset() {
 	*x = ForgetFilesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4552,7 +4629,7 @@ func (x *ForgetFilesResponse) String() string {
 func (*ForgetFilesResponse) ProtoMessage() {}
 
 func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4565,7 +4642,7 @@ func (x *ForgetFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForgetFilesResponse.ProtoReflect.Descriptor instead.
 func (*ForgetFilesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ForgetFilesResponse) GetFiles() uint64 {
@@ -4583,7 +4660,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4595,7 +4672,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4608,7 +4685,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 type ListDatasetsResponse struct {
@@ -4620,7 +4697,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4632,7 +4709,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4645,7 +4722,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -4666,7 +4743,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4678,7 +4755,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[56]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4691,7 +4768,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{56}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -4727,7 +4804,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4739,7 +4816,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[57]
+	mi := &file_api_tasks_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4752,7 +4829,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{57}
+	return file_api_tasks_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -4794,7 +4871,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4883,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[58]
+	mi := &file_api_tasks_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4896,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{58}
+	return file_api_tasks_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -4853,7 +4930,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4865,7 +4942,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[59]
+	mi := &file_api_tasks_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4878,7 +4955,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{59}
+	return file_api_tasks_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -4907,7 +4984,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4919,7 +4996,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[60]
+	mi := &file_api_tasks_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4932,7 +5009,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{60}
+	return file_api_tasks_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -4972,7 +5049,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4984,7 +5061,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[61]
+	mi := &file_api_tasks_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4997,7 +5074,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{61}
+	return file_api_tasks_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -5016,7 +5093,7 @@ type EndedRequest struct {
 
 func (x *EndedRequest) Reset() {
 	*x = EndedRequest{}
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5028,7 +5105,7 @@ func (x *EndedRequest) String() string {
 func (*EndedRequest) ProtoMessage() {}
 
 func (x *EndedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[62]
+	mi := &file_api_tasks_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5041,7 +5118,7 @@ func (x *EndedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
 func (*EndedRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{62}
+	return file_api_tasks_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *EndedRequest) GetJobs() []*AttemptID {
@@ -5060,7 +5137,7 @@ type EndedResponse struct {
 
 func (x *EndedResponse) Reset() {
 	*x = EndedResponse{}
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5149,7 @@ func (x *EndedResponse) String() string {
 func (*EndedResponse) ProtoMessage() {}
 
 func (x *EndedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[63]
+	mi := &file_api_tasks_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5162,7 @@ func (x *EndedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
 func (*EndedResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{63}
+	return file_api_tasks_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *EndedResponse) GetJobs() []*AttemptID {
@@ -5105,7 +5182,7 @@ type DropCopiesRequest struct {
 
 func (x *DropCopiesRequest) Reset() {
 	*x = DropCopiesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5117,7 +5194,7 @@ func (x *DropCopiesRequest) String() string {
 func (*DropCopiesRequest) ProtoMessage() {}
 
 func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[64]
+	mi := &file_api_tasks_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5130,7 +5207,7 @@ func (x *DropCopiesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesRequest.ProtoReflect.Descriptor instead.
 func (*DropCopiesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{64}
+	return file_api_tasks_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DropCopiesRequest) GetCopies() []*SurplusCopy {
@@ -5157,7 +5234,7 @@ type SurplusCopy struct {
 
 func (x *SurplusCopy) Reset() {
 	*x = SurplusCopy{}
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5169,7 +5246,7 @@ func (x *SurplusCopy) String() string {
 func (*SurplusCopy) ProtoMessage() {}
 
 func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[65]
+	mi := &file_api_tasks_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5182,7 +5259,7 @@ func (x *SurplusCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurplusCopy.ProtoReflect.Descriptor instead.
 func (*SurplusCopy) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{65}
+	return file_api_tasks_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SurplusCopy) GetObject() string {
@@ -5208,7 +5285,7 @@ type DropCopiesResponse struct {
 
 func (x *DropCopiesResponse) Reset() {
 	*x = DropCopiesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5220,7 +5297,7 @@ func (x *DropCopiesResponse) String() string {
 func (*DropCopiesResponse) ProtoMessage() {}
 
 func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[66]
+	mi := &file_api_tasks_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5233,7 +5310,7 @@ func (x *DropCopiesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropCopiesResponse.ProtoReflect.Descriptor instead.
 func (*DropCopiesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{66}
+	return file_api_tasks_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DropCopiesResponse) GetHomes() map[string]string {
@@ -5253,7 +5330,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5265,7 +5342,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[67]
+	mi := &file_api_tasks_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5278,7 +5355,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{67}
+	return file_api_tasks_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -5305,7 +5382,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5317,7 +5394,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[68]
+	mi := &file_api_tasks_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5330,7 +5407,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{68}
+	return file_api_tasks_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -5640,12 +5717,17 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06bundle\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12+\n" +
 	"\x11bundle_capability\x18\x04 \x01(\tR\x10bundleCapability\x12%\n" +
 	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\x12*\n" +
-	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"\xb7\x01\n" +
+	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"\xdd\x01\n" +
 	"\aLineage\x12!\n" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
 	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\x127\n" +
-	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\"\xaa\x01\n" +
+	"\fequal_inputs\x18\x04 \x03(\v2\x14.tess.v1.EqualInputsR\vequalInputs\x12$\n" +
+	"\x05reads\x18\x05 \x03(\v2\x0e.tess.v1.ReadsR\x05reads\"G\n" +
+	"\x05Reads\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
+	"\x05tasks\x18\x02 \x03(\x04R\x05tasks\x12\x14\n" +
+	"\x05files\x18\x03 \x03(\x04R\x05files\"\xaa\x01\n" +
 	"\vEqualInputs\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x18\n" +
 	"\adataset\x18\x02 \x01(\tR\adataset\x12\x12\n" +
@@ -5757,7 +5839,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04meta\x18\xac\x02 \x03(\v2$.tess.v1.AddDatasetRequest.MetaEntryR\x04meta\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\x03\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -5769,7 +5851,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05group\x18\x1e \x01(\tR\x05group\x12\x1f\n" +
 	"\vshared_with\x18\x1f \x03(\tR\n" +
 	"sharedWith\x12\x17\n" +
-	"\aread_by\x18  \x03(\tR\x06readBy\x12/\n" +
+	"\aread_by\x18  \x03(\tR\x06readBy\x12\x18\n" +
+	"\asamples\x18! \x03(\tR\asamples\x12/\n" +
 	"\x04meta\x18\xac\x02 \x03(\v2\x1a.tess.v1.Dataset.MetaEntryR\x04meta\x1a7\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5914,7 +5997,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 84)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*SecondInput)(nil),          // 1: tess.v1.SecondInput
@@ -5946,226 +6029,228 @@ var file_api_tasks_proto_goTypes = []any{
 	(*ShowRequest)(nil),          // 27: tess.v1.ShowRequest
 	(*ShowResponse)(nil),         // 28: tess.v1.ShowResponse
 	(*Lineage)(nil),              // 29: tess.v1.Lineage
-	(*EqualInputs)(nil),          // 30: tess.v1.EqualInputs
-	(*Code)(nil),                 // 31: tess.v1.Code
-	(*Omission)(nil),             // 32: tess.v1.Omission
-	(*WhyRequest)(nil),           // 33: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 34: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 35: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 36: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 37: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 38: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 39: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 40: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 41: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 42: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 43: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 44: tess.v1.Dataset
-	(*ShareDatasetRequest)(nil),  // 45: tess.v1.ShareDatasetRequest
-	(*WarmDatasetRequest)(nil),   // 46: tess.v1.WarmDatasetRequest
-	(*RemoveDatasetRequest)(nil), // 47: tess.v1.RemoveDatasetRequest
-	(*FindAliasesRequest)(nil),   // 48: tess.v1.FindAliasesRequest
-	(*FindAliasesResponse)(nil),  // 49: tess.v1.FindAliasesResponse
-	(*ListArchiveRequest)(nil),   // 50: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 51: tess.v1.ListArchiveResponse
-	(*ForgetFilesRequest)(nil),   // 52: tess.v1.ForgetFilesRequest
-	(*ForgetFilesResponse)(nil),  // 53: tess.v1.ForgetFilesResponse
-	(*ListDatasetsRequest)(nil),  // 54: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 55: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 56: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 57: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 58: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 59: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 60: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 61: tess.v1.SetHashResponse
-	(*EndedRequest)(nil),         // 62: tess.v1.EndedRequest
-	(*EndedResponse)(nil),        // 63: tess.v1.EndedResponse
-	(*DropCopiesRequest)(nil),    // 64: tess.v1.DropCopiesRequest
-	(*SurplusCopy)(nil),          // 65: tess.v1.SurplusCopy
-	(*DropCopiesResponse)(nil),   // 66: tess.v1.DropCopiesResponse
-	(*TombstonesRequest)(nil),    // 67: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 68: tess.v1.TombstonesResponse
-	nil,                          // 69: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 70: tess.v1.JobSpec.EnvEntry
-	nil,                          // 71: tess.v1.Upload.MentionsEntry
-	nil,                          // 72: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 73: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 74: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 75: tess.v1.JobsResponse.SaveCapabilitiesEntry
-	nil,                          // 76: tess.v1.Job.LabelsEntry
-	nil,                          // 77: tess.v1.Job.MetaEntry
-	nil,                          // 78: tess.v1.AddDatasetRequest.MetaEntry
-	nil,                          // 79: tess.v1.Dataset.MetaEntry
-	nil,                          // 80: tess.v1.FindAliasesResponse.RefusedEntry
-	nil,                          // 81: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 82: tess.v1.SetHashRequest.StampsEntry
-	nil,                          // 83: tess.v1.DropCopiesResponse.HomesEntry
-	(*Program)(nil),              // 84: tess.v1.Program
-	(*Needs)(nil),                // 85: tess.v1.Needs
-	(*Keeping)(nil),              // 86: tess.v1.Keeping
-	(*Stored)(nil),               // 87: tess.v1.Stored
-	(*Manifest)(nil),             // 88: tess.v1.Manifest
-	(*Node)(nil),                 // 89: tess.v1.Node
-	(*Binding)(nil),              // 90: tess.v1.Binding
-	(*Directory)(nil),            // 91: tess.v1.Directory
-	(*DeliveryStatus)(nil),       // 92: tess.v1.DeliveryStatus
-	(*Expiry)(nil),               // 93: tess.v1.Expiry
-	(*AttemptID)(nil),            // 94: tess.v1.AttemptID
-	(*Part)(nil),                 // 95: tess.v1.Part
-	(Outcome)(0),                 // 96: tess.v1.Outcome
-	(*Usage)(nil),                // 97: tess.v1.Usage
-	(Cause)(0),                   // 98: tess.v1.Cause
-	(*File)(nil),                 // 99: tess.v1.File
-	(*Input)(nil),                // 100: tess.v1.Input
+	(*Reads)(nil),                // 30: tess.v1.Reads
+	(*EqualInputs)(nil),          // 31: tess.v1.EqualInputs
+	(*Code)(nil),                 // 32: tess.v1.Code
+	(*Omission)(nil),             // 33: tess.v1.Omission
+	(*WhyRequest)(nil),           // 34: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 35: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 36: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 37: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 38: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 39: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 40: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 41: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 42: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 43: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 44: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 45: tess.v1.Dataset
+	(*ShareDatasetRequest)(nil),  // 46: tess.v1.ShareDatasetRequest
+	(*WarmDatasetRequest)(nil),   // 47: tess.v1.WarmDatasetRequest
+	(*RemoveDatasetRequest)(nil), // 48: tess.v1.RemoveDatasetRequest
+	(*FindAliasesRequest)(nil),   // 49: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 50: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 51: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 52: tess.v1.ListArchiveResponse
+	(*ForgetFilesRequest)(nil),   // 53: tess.v1.ForgetFilesRequest
+	(*ForgetFilesResponse)(nil),  // 54: tess.v1.ForgetFilesResponse
+	(*ListDatasetsRequest)(nil),  // 55: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 56: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 57: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 58: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 59: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 60: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 61: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 62: tess.v1.SetHashResponse
+	(*EndedRequest)(nil),         // 63: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 64: tess.v1.EndedResponse
+	(*DropCopiesRequest)(nil),    // 65: tess.v1.DropCopiesRequest
+	(*SurplusCopy)(nil),          // 66: tess.v1.SurplusCopy
+	(*DropCopiesResponse)(nil),   // 67: tess.v1.DropCopiesResponse
+	(*TombstonesRequest)(nil),    // 68: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 69: tess.v1.TombstonesResponse
+	nil,                          // 70: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 71: tess.v1.JobSpec.EnvEntry
+	nil,                          // 72: tess.v1.Upload.MentionsEntry
+	nil,                          // 73: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 74: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 75: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 76: tess.v1.JobsResponse.SaveCapabilitiesEntry
+	nil,                          // 77: tess.v1.Job.LabelsEntry
+	nil,                          // 78: tess.v1.Job.MetaEntry
+	nil,                          // 79: tess.v1.AddDatasetRequest.MetaEntry
+	nil,                          // 80: tess.v1.Dataset.MetaEntry
+	nil,                          // 81: tess.v1.FindAliasesResponse.RefusedEntry
+	nil,                          // 82: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 83: tess.v1.SetHashRequest.StampsEntry
+	nil,                          // 84: tess.v1.DropCopiesResponse.HomesEntry
+	(*Program)(nil),              // 85: tess.v1.Program
+	(*Needs)(nil),                // 86: tess.v1.Needs
+	(*Keeping)(nil),              // 87: tess.v1.Keeping
+	(*Stored)(nil),               // 88: tess.v1.Stored
+	(*Manifest)(nil),             // 89: tess.v1.Manifest
+	(*Node)(nil),                 // 90: tess.v1.Node
+	(*Binding)(nil),              // 91: tess.v1.Binding
+	(*Directory)(nil),            // 92: tess.v1.Directory
+	(*DeliveryStatus)(nil),       // 93: tess.v1.DeliveryStatus
+	(*Expiry)(nil),               // 94: tess.v1.Expiry
+	(*AttemptID)(nil),            // 95: tess.v1.AttemptID
+	(*Part)(nil),                 // 96: tess.v1.Part
+	(Outcome)(0),                 // 97: tess.v1.Outcome
+	(*Usage)(nil),                // 98: tess.v1.Usage
+	(Cause)(0),                   // 99: tess.v1.Cause
+	(*File)(nil),                 // 100: tess.v1.File
+	(*Input)(nil),                // 101: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	84,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	85,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	85,  // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	86,  // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	3,   // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	4,   // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	2,   // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	4,   // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	86,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
+	87,  // 6: tess.v1.TaskSpec.keeping:type_name -> tess.v1.Keeping
 	1,   // 7: tess.v1.TaskSpec.with:type_name -> tess.v1.SecondInput
 	1,   // 8: tess.v1.TaskSpec.friends:type_name -> tess.v1.SecondInput
-	85,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	69,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	70,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	87,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	88,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	71,  // 14: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
-	89,  // 15: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	86,  // 9: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	70,  // 10: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	71,  // 11: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	88,  // 12: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	89,  // 13: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	72,  // 14: tess.v1.Upload.mentions:type_name -> tess.v1.Upload.MentionsEntry
+	90,  // 15: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,   // 16: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,   // 17: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	15,  // 18: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	12,  // 19: tess.v1.SubmitResponse.reusable:type_name -> tess.v1.Reusable
 	0,   // 20: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	72,  // 21: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	90,  // 22: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	73,  // 21: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	91,  // 22: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
 	12,  // 23: tess.v1.PlanResponse.reusable:type_name -> tess.v1.Reusable
-	85,  // 24: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	86,  // 24: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	4,   // 25: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	4,   // 26: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	73,  // 27: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	86,  // 28: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
-	90,  // 29: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	91,  // 30: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	92,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
-	93,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
+	74,  // 27: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	87,  // 28: tess.v1.MergeRequest.keeping:type_name -> tess.v1.Keeping
+	91,  // 29: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	92,  // 30: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	93,  // 31: tess.v1.TaskStatus.deliveries:type_name -> tess.v1.DeliveryStatus
+	94,  // 32: tess.v1.TaskStatus.expiry:type_name -> tess.v1.Expiry
 	19,  // 33: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	24,  // 34: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	89,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	74,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	75,  // 37: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
-	89,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
+	90,  // 35: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	75,  // 36: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	76,  // 37: tess.v1.JobsResponse.save_capabilities:type_name -> tess.v1.JobsResponse.SaveCapabilitiesEntry
+	90,  // 38: tess.v1.JobsResponse.caches:type_name -> tess.v1.Node
 	26,  // 39: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	76,  // 40: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	32,  // 41: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	77,  // 42: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
+	77,  // 40: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	33,  // 41: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	78,  // 42: tess.v1.Job.meta:type_name -> tess.v1.Job.MetaEntry
 	25,  // 43: tess.v1.Job.pieces:type_name -> tess.v1.BegunPiece
-	94,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
-	95,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
-	94,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	96,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	97,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	87,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	98,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
+	95,  // 44: tess.v1.BegunPiece.id:type_name -> tess.v1.AttemptID
+	96,  // 45: tess.v1.BegunPiece.part:type_name -> tess.v1.Part
+	95,  // 46: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	97,  // 47: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	98,  // 48: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	88,  // 49: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	99,  // 50: tess.v1.Attempt.cause:type_name -> tess.v1.Cause
 	19,  // 51: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,   // 52: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	4,   // 53: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	89,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	90,  // 54: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	29,  // 55: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	31,  // 56: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	32,  // 57: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	30,  // 58: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
-	85,  // 59: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	4,   // 60: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	39,  // 61: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	42,  // 62: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	94,  // 63: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	99,  // 64: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	4,   // 65: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	99,  // 66: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
-	78,  // 67: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
-	79,  // 68: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
-	99,  // 69: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
-	80,  // 70: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
-	99,  // 71: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	99,  // 72: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
-	44,  // 73: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	44,  // 74: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	81,  // 75: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	99,  // 76: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	100, // 77: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	91,  // 78: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	82,  // 79: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	94,  // 80: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
-	94,  // 81: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
-	65,  // 82: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
-	83,  // 83: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
-	5,   // 84: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	7,   // 85: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	9,   // 86: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10,  // 87: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	13,  // 88: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	15,  // 89: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	18,  // 90: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	20,  // 91: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	22,  // 92: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	16,  // 93: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	27,  // 94: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	33,  // 95: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	35,  // 96: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	37,  // 97: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	40,  // 98: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	43,  // 99: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	47,  // 100: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	45,  // 101: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
-	50,  // 102: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	48,  // 103: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	52,  // 104: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
-	54,  // 105: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	56,  // 106: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	46,  // 107: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
-	58,  // 108: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	60,  // 109: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	67,  // 110: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	64,  // 111: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
-	62,  // 112: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
-	6,   // 113: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	8,   // 114: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	11,  // 115: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11,  // 116: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	14,  // 117: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	11,  // 118: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	19,  // 119: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	21,  // 120: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	23,  // 121: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	17,  // 122: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	28,  // 123: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	34,  // 124: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	36,  // 125: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	38,  // 126: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	41,  // 127: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	44,  // 128: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	44,  // 129: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	55,  // 130: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
-	51,  // 131: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	49,  // 132: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	53,  // 133: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
-	55,  // 134: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	57,  // 135: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	44,  // 136: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
-	59,  // 137: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	61,  // 138: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	68,  // 139: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	66,  // 140: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
-	63,  // 141: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
-	113, // [113:142] is the sub-list for method output_type
-	84,  // [84:113] is the sub-list for method input_type
-	84,  // [84:84] is the sub-list for extension type_name
-	84,  // [84:84] is the sub-list for extension extendee
-	0,   // [0:84] is the sub-list for field type_name
+	32,  // 56: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	33,  // 57: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	31,  // 58: tess.v1.Lineage.equal_inputs:type_name -> tess.v1.EqualInputs
+	30,  // 59: tess.v1.Lineage.reads:type_name -> tess.v1.Reads
+	86,  // 60: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	4,   // 61: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	40,  // 62: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	43,  // 63: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	95,  // 64: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	100, // 65: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	4,   // 66: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	100, // 67: tess.v1.AddDatasetRequest.aliases:type_name -> tess.v1.File
+	79,  // 68: tess.v1.AddDatasetRequest.meta:type_name -> tess.v1.AddDatasetRequest.MetaEntry
+	80,  // 69: tess.v1.Dataset.meta:type_name -> tess.v1.Dataset.MetaEntry
+	100, // 70: tess.v1.FindAliasesResponse.pinned:type_name -> tess.v1.File
+	81,  // 71: tess.v1.FindAliasesResponse.refused:type_name -> tess.v1.FindAliasesResponse.RefusedEntry
+	100, // 72: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	100, // 73: tess.v1.ListArchiveResponse.aliases:type_name -> tess.v1.File
+	45,  // 74: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	45,  // 75: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	82,  // 76: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	100, // 77: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	101, // 78: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	92,  // 79: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	83,  // 80: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	95,  // 81: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	95,  // 82: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	66,  // 83: tess.v1.DropCopiesRequest.copies:type_name -> tess.v1.SurplusCopy
+	84,  // 84: tess.v1.DropCopiesResponse.homes:type_name -> tess.v1.DropCopiesResponse.HomesEntry
+	5,   // 85: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	7,   // 86: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	9,   // 87: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10,  // 88: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	13,  // 89: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	15,  // 90: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	18,  // 91: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	20,  // 92: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	22,  // 93: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	16,  // 94: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	27,  // 95: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	34,  // 96: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	36,  // 97: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	38,  // 98: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	41,  // 99: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	44,  // 100: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	48,  // 101: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	46,  // 102: tess.v1.Datasets.ShareDataset:input_type -> tess.v1.ShareDatasetRequest
+	51,  // 103: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	49,  // 104: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	53,  // 105: tess.v1.Datasets.ForgetFiles:input_type -> tess.v1.ForgetFilesRequest
+	55,  // 106: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	57,  // 107: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47,  // 108: tess.v1.Datasets.WarmDataset:input_type -> tess.v1.WarmDatasetRequest
+	59,  // 109: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	61,  // 110: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	68,  // 111: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	65,  // 112: tess.v1.Custody.DropCopies:input_type -> tess.v1.DropCopiesRequest
+	63,  // 113: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	6,   // 114: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	8,   // 115: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	11,  // 116: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11,  // 117: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	14,  // 118: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	11,  // 119: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	19,  // 120: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	21,  // 121: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	23,  // 122: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	17,  // 123: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	28,  // 124: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	35,  // 125: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	37,  // 126: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	39,  // 127: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	42,  // 128: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	45,  // 129: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	45,  // 130: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	56,  // 131: tess.v1.Datasets.ShareDataset:output_type -> tess.v1.ListDatasetsResponse
+	52,  // 132: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	50,  // 133: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	54,  // 134: tess.v1.Datasets.ForgetFiles:output_type -> tess.v1.ForgetFilesResponse
+	56,  // 135: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	58,  // 136: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	45,  // 137: tess.v1.Datasets.WarmDataset:output_type -> tess.v1.Dataset
+	60,  // 138: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	62,  // 139: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	69,  // 140: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	67,  // 141: tess.v1.Custody.DropCopies:output_type -> tess.v1.DropCopiesResponse
+	64,  // 142: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	114, // [114:143] is the sub-list for method output_type
+	85,  // [85:114] is the sub-list for method input_type
+	85,  // [85:85] is the sub-list for extension type_name
+	85,  // [85:85] is the sub-list for extension extendee
+	0,   // [0:85] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -6180,16 +6265,16 @@ func file_api_tasks_proto_init() {
 	file_api_tasks_proto_msgTypes[15].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[19].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[32].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[33].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[35].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[34].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   84,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
