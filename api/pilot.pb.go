@@ -1939,6 +1939,7 @@ type Binding struct {
 	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`                                          // it has been moved off a pilot that reached no store, so it starts only once one answers
 	StagedColumns        *Selection             `protobuf:"bytes,80,opt,name=staged_columns,json=stagedColumns,proto3" json:"staged_columns,omitempty"`                                     // if set, a Lesson is wanted. It may be empty.
 	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"`                                       // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
+	Fork                 []*Resume              `protobuf:"bytes,430,rep,name=fork,proto3" json:"fork,omitempty"`                                                                           // the earlier racers, newest first. Their save counts if it has more steps, or by Race.resumes_fork.
 	Race                 *Race                  `protobuf:"bytes,77,opt,name=race,proto3" json:"race,omitempty"`                                                                            // set if it is bound beside another attempt of the same steps
 	GiveWay              float64                `protobuf:"fixed64,150,opt,name=give_way,json=giveWay,proto3" json:"give_way,omitempty"`                                                    // if set, it gives up its steps after the first few ranges, if they would take so many times its program's start
 	Reuse                *Reuse                 `protobuf:"bytes,310,opt,name=reuse,proto3" json:"reuse,omitempty"`                                                                         // set for every attempt of a task with --reuse
@@ -2126,6 +2127,13 @@ func (x *Binding) GetYieldAfterS() float64 {
 		return x.YieldAfterS
 	}
 	return 0
+}
+
+func (x *Binding) GetFork() []*Resume {
+	if x != nil {
+		return x.Fork
+	}
+	return nil
 }
 
 func (x *Binding) GetRace() *Race {
@@ -2564,12 +2572,14 @@ func (x *NamedInputs) GetInputs() []*Input {
 	return nil
 }
 
-// Race tells an attempt to load its job's save and to make none, so that it cannot displace those of the attempt that it races.
+// Race tells an attempt to load its job's save and to file its own apart, as the job's fork, so that it cannot displace those of the attempt that it races.
 type Race struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FromStep      uint32                 `protobuf:"varint,1,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"` // it gives up if it finds no save that has the steps before this one
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	FromStep       uint32                 `protobuf:"varint,1,opt,name=from_step,json=fromStep,proto3" json:"from_step,omitempty"`                    // it gives up if it finds no save that has the steps before this one
+	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // a data token. Without one it sends no saves as it runs.
+	ResumesFork    bool                   `protobuf:"varint,431,opt,name=resumes_fork,json=resumesFork,proto3" json:"resumes_fork,omitempty"`         // it goes on from the fork's save, unless another has more steps
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Race) Reset() {
@@ -2607,6 +2617,20 @@ func (x *Race) GetFromStep() uint32 {
 		return x.FromStep
 	}
 	return 0
+}
+
+func (x *Race) GetForkCapability() string {
+	if x != nil {
+		return x.ForkCapability
+	}
+	return ""
+}
+
+func (x *Race) GetResumesFork() bool {
+	if x != nil {
+		return x.ResumesFork
+	}
+	return false
 }
 
 // Confirmed says which failures on a job's last try are not just one machine's.
@@ -2785,17 +2809,18 @@ func (x *Shown) GetPythonPath() string {
 
 // Resume names an earlier attempt whose checkpoints may be used.
 type Resume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`                    // of the region where it ran, unless a newer attempt names them
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                   // it is known to have stored that save, and may have stored later ones
-	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                   // in the first of a list: saves of attempts before this one are of a history that a restore dropped
-	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`    // the run time that the save with that serial covers
-	Handout       uint64                 `protobuf:"fixed64,47,opt,name=handout,proto3" json:"handout,omitempty"`               // its saves are filed apart. Such an entry is a list by itself, and a list counts only if none before it has a save.
-	WaitedS       float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in the first of a list: how long earlier attempts may have waited for the last save
-	Heard         []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                      // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Attempt        uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Caches         []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`                                         // of the region where it ran, unless a newer attempt names them
+	Serial         uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                                        // it is known to have stored that save, and may have stored later ones
+	Oldest         uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                                        // in the first of a list: saves of attempts before this one are of a history that a restore dropped
+	SavedS         float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                         // the run time that the save with that serial covers
+	Handout        uint64                 `protobuf:"fixed64,47,opt,name=handout,proto3" json:"handout,omitempty"`                                    // its saves are filed apart. Such an entry is a list by itself, and a list counts only if none before it has a save.
+	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // set for a racer's saves, which are filed apart
+	WaitedS        float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`                      // in the first of a list: how long earlier attempts may have waited for the last save
+	Heard          []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                                           // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Resume) Reset() {
@@ -2868,6 +2893,13 @@ func (x *Resume) GetHandout() uint64 {
 		return x.Handout
 	}
 	return 0
+}
+
+func (x *Resume) GetForkCapability() string {
+	if x != nil {
+		return x.ForkCapability
+	}
+	return ""
 }
 
 func (x *Resume) GetWaitedS() float64 {
@@ -3555,7 +3587,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
 	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
-	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\xda\t\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\x80\n" +
+	"\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -3578,7 +3611,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12!\n" +
 	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x129\n" +
 	"\x0estaged_columns\x18P \x01(\v2\x12.tess.v1.SelectionR\rstagedColumns\x12\"\n" +
-	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12!\n" +
+	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x12$\n" +
+	"\x04fork\x18\xae\x03 \x03(\v2\x0f.tess.v1.ResumeR\x04fork\x12!\n" +
 	"\x04race\x18M \x01(\v2\r.tess.v1.RaceR\x04race\x12\x1a\n" +
 	"\bgive_way\x18\x96\x01 \x01(\x01R\agiveWay\x12%\n" +
 	"\x05reuse\x18\xb6\x02 \x01(\v2\x0e.tess.v1.ReuseR\x05reuse\x12\x1b\n" +
@@ -3622,9 +3656,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05first\x18\x02 \x01(\x04R\x05first\"I\n" +
 	"\vNamedInputs\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12&\n" +
-	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\"#\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x0e.tess.v1.InputR\x06inputs\"q\n" +
 	"\x04Race\x12\x1b\n" +
-	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\"T\n" +
+	"\tfrom_step\x18\x01 \x01(\rR\bfromStep\x12(\n" +
+	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\"\n" +
+	"\fresumes_fork\x18\xaf\x03 \x01(\bR\vresumesFork\"T\n" +
 	"\tConfirmed\x12(\n" +
 	"\x05steps\x18\x01 \x03(\v2\x12.tess.v1.StepRangeR\x05steps\x12\x1d\n" +
 	"\n" +
@@ -3640,14 +3676,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdd\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x02\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
 	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x18\n" +
-	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x19\n" +
+	"\ahandout\x18/ \x01(\x06R\ahandout\x12(\n" +
+	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
 	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
@@ -3860,39 +3897,40 @@ var file_api_pilot_proto_depIdxs = []int32{
 	16, // 50: tess.v1.Binding.piece:type_name -> tess.v1.Piece
 	28, // 51: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
 	48, // 52: tess.v1.Binding.staged_columns:type_name -> tess.v1.Selection
-	27, // 53: tess.v1.Binding.race:type_name -> tess.v1.Race
-	21, // 54: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
-	43, // 55: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
-	25, // 56: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
-	26, // 57: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
-	26, // 58: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
-	22, // 59: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
-	23, // 60: tess.v1.Offer.work:type_name -> tess.v1.Reused
-	49, // 61: tess.v1.Offer.stored:type_name -> tess.v1.Stored
-	24, // 62: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
-	55, // 63: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
-	29, // 64: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
-	55, // 65: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	44, // 66: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	50, // 67: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	34, // 68: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	33, // 69: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	56, // 70: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	6,  // 71: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	38, // 72: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	19, // 73: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	6,  // 74: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	19, // 75: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	17, // 76: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	32, // 77: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	36, // 78: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	35, // 79: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	37, // 80: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	79, // [79:81] is the sub-list for method output_type
-	77, // [77:79] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	31, // 53: tess.v1.Binding.fork:type_name -> tess.v1.Resume
+	27, // 54: tess.v1.Binding.race:type_name -> tess.v1.Race
+	21, // 55: tess.v1.Binding.reuse:type_name -> tess.v1.Reuse
+	43, // 56: tess.v1.Binding.meta:type_name -> tess.v1.Binding.MetaEntry
+	25, // 57: tess.v1.Binding.seeds:type_name -> tess.v1.Seeds
+	26, // 58: tess.v1.Binding.with:type_name -> tess.v1.NamedInputs
+	26, // 59: tess.v1.Binding.friends:type_name -> tess.v1.NamedInputs
+	22, // 60: tess.v1.Reuse.offers:type_name -> tess.v1.Offer
+	23, // 61: tess.v1.Offer.work:type_name -> tess.v1.Reused
+	49, // 62: tess.v1.Offer.stored:type_name -> tess.v1.Stored
+	24, // 63: tess.v1.Reused.steps:type_name -> tess.v1.SameSteps
+	55, // 64: tess.v1.NamedInputs.inputs:type_name -> tess.v1.Input
+	29, // 65: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	55, // 66: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	44, // 67: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	50, // 68: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	34, // 69: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	33, // 70: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	56, // 71: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	6,  // 72: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	38, // 73: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	19, // 74: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	6,  // 75: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	19, // 76: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	17, // 77: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	32, // 78: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	36, // 79: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	35, // 80: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	37, // 81: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	80, // [80:82] is the sub-list for method output_type
+	78, // [78:80] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
