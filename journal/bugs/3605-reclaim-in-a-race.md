@@ -6,12 +6,13 @@
 
 **Cause.** A racer sent no saves, so it was stopped when its rival ended.
 
-**Fix.** A racer holds its last save back. When its rival has gone, and if it is [shown to be ahead](4100-lagging-racer-hides-saves.md), it is told to save and leave, as in a move, and sends that save. The job resumes from it as an ordinary attempt. The slower machine's longer run time does not count as being further on.
-Having racers always save was rejected, since one that is behind would hide its rival's saves.
+**What failed.** The first fix had every surviving racer save over its rival's saves, which [lost those](4100-lagging-racer-hides-saves.md) when it was behind. The second let it do so only with more steps or twice the processor time.
+That left this case open: its program and that of 4100 have the same steps, run time and processor time, with the racer ahead in one and behind in the other. No rule can choose rightly for both.
 
-**Test.** `TestARacerSavesOnlyWhenItIsMoved`, `TestARacerThatHasWorkedSavesWhenItsRivalHasGone`.
+**Fix.** tess no longer chooses. A racer saves as it runs, under a name of its own, the job's fork. To a cache that is another piece, so caches of any release keep and repair it.
+When a race ends with no winner, the job resumes from its own save, or from the fork's if that has more steps. If the steps are equal, it is raced again at once from the fork's, on any idle slot, and the first to finish wins.
 
-**Cost.** None. If both machines go at once, the job still resumes from the first attempt's save, as if it had not been raced.
+**Test.** `TestARacerSavesOnItsOwnMachinesNotice`, `TestARacersSaveAndItsRivalsHideEachOtherOnlyByTheirSteps`, `TestAForkCountsUntilTheJobIsPastIt`, `TestAJobWithAForkIsRacedOnAnyIdleSlot`, `TestAfterARaceAJobIsToldOfBothSaves`.
 
-**Still open.** The tester's own program crawls by counting less, with the same steps, run time and processor time as its racer. The program of 4100 looks the same from outside, but there the racer is behind.
-No rule can choose rightly for both, so the confirmed save wins, and this racer's work is still dropped. Running both lines on as a new race would lose neither. The last part of `TestARacerLeadsWithinAStep` is expected to fail.
+**Cost.** A raced job takes twice the room for saves, and after a reclaim a second slot that no waiting job wants. Neither was measured. Bindings have new fields, and the log is unchanged.
+A fork is given up once the job has run four times as long without it, or has been raced three times. The job is then where it would have been with no race.

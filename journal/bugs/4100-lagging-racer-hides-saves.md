@@ -10,4 +10,4 @@
 
 **Test.** `TestARacerThatIsNotShownToBeAheadHidesNoSave`, `TestARacerLeadsWithinAStep`.
 
-**Cost.** Part of 3605 is open again.
+**Cost.** Part of 3605 was open again, until racers got a line of saves of their own.

@@ -1,13 +1,13 @@
-# A wave that takes both machines of a race discards the racer's work
+# A wave that took both machines of a race discarded the racer's work
 
 **Found by** an independent model tester of the fixes for regions.
 
 **How it showed.** The racer's state was at tick 84, and the job resumed at 13, from the first attempt's save.
 
-**Cause.** A racer sends its save only when the leader tells it to, and not on its own machine's notice.
+**Cause.** A racer sent its save only when the leader told it to, and not on its own machine's notice.
 
-**Fix.** Open. It cannot know whether it is ahead, and sending regardless would bring back [4100](4100-lagging-racer-hides-saves.md). Its saves need a line of their own.
+**Fix.** A racer saves as any attempt does, to [a line of its own](3605-reclaim-in-a-race.md), and the race is taken up again from both lines.
 
-**Test.** `TestARacerSavesOnItsOwnMachinesNotice`, expected to fail.
+**Test.** `TestARacerSavesOnItsOwnMachinesNotice`.
 
-**Cost.** None.
+**Cost.** As for 3605.

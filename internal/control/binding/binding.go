@@ -99,13 +99,14 @@ func (b *Builder) build(id *api.AttemptID, stock bool) (*api.Binding, error) {
 		}
 		binding.Resume = b.resumes(id, earlier, final)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.
-		for _, r := range binding.Resume {
-			if floor, first := v.Progress.GetAttemptFloor(), piece.Earlier[0]; first.Handout() {
-				r.Oldest = floor
-			} else if floor > 0 {
-				r.Oldest = first.GetAttempt().GetId().GetAttempt()
-			}
+		oldest := v.Progress.GetAttemptFloor()
+		if oldest > 0 && len(piece.Earlier) > 0 && !piece.Earlier[0].Handout() {
+			oldest = piece.Earlier[0].GetAttempt().GetId().GetAttempt()
 		}
+		for _, r := range binding.Resume {
+			r.Oldest = oldest
+		}
+		b.addFork(binding, piece, earlier, oldest)
 	}
 	return binding, nil
 }

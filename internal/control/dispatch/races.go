@@ -71,17 +71,23 @@ func (a *attempt) race(older *attempt) {
 	}
 }
 
-// stopDependant is for an attempt that will not finish. A racer sends no saves as it runs, so it goes on alone only if it had none to make.
-// Otherwise it leaves, and the job resumes as an ordinary attempt. It saves first only if it is shown to be ahead, since its save hides a's.
+// stopDependant is for an attempt that will not finish. A racer's saves are not the job's own, so it goes on alone only if it had none to make.
+// Otherwise it leaves, and the job resumes as an ordinary attempt: from the racer's save if that is shown to be ahead, and else from a's, to be raced again from the other.
 func (r races) stopDependant(a *attempt) {
 	switch racer := a.rival; {
 	case racer == nil || racer.id.Attempt < a.id.Attempt || !r.wouldSave(racer):
-	case racer.outlasted, racer.leads(a):
+	case racer.outlasted, racer.leads(a) && (racer.usage.GetNextStep() > a.usage.GetNextStep() || !r.resumedFork(racer)):
 		r.displace(racer)
 		racer.outlasted = true
 	default:
-		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, since it makes no saves of its own")
+		r.abort(racer, api.Cause_CAUSE_OUTRUN, "it left the race with the attempt that it raced, which resumes from its last save")
 	}
+}
+
+// resumedFork reports whether a racer began from an earlier racer's save, which may have been far behind.
+func (r races) resumedFork(racer *attempt) bool {
+	j := r.job(racer.id.JobID)
+	return j == nil || j.Piece(racer.id.Piece, racer.end).Fork().MayLead(racer.racesFrom)
 }
 
 func (r races) wouldSave(racer *attempt) bool {

@@ -205,3 +205,13 @@ func TestARacerThatIsNotShownToBeAheadHidesNoSave(t *testing.T) {
 		t.Error("it was told to save")
 	}
 }
+
+func TestAfterARaceAJobIsToldOfBothSaves(t *testing.T) {
+	s := straggleIn(start(t, &api.Settings{LeaseS: raceLease.Seconds()}), 3)
+	fast, b := s.race()
+	s.fallSilent()
+	next := fast.until("the job is bound again", holding(b), func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 && r.Bindings[0].Race == nil }).Bindings[0]
+	if b.Race.ForkCapability == "" || next.Resume[0].Attempt != s.first.Id.Attempt || len(next.Fork) != 1 {
+		t.Fatalf("the racer had %v, and then the binding is %v", b.Race, next)
+	}
+}

@@ -69,6 +69,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	}
 	if len(j.Earlier) > 0 {
 		p.Past().Steer(&u)
+		if fork := p.Fork(); fork.WorthS > 0 && fork.Step == u.Next && j.Task.Info.GetSpec().GetProgram().GetCheckpoint() != "" { // or else their steps decide
+			u.Fork, u.ForkStep = fork.WorthS, fork.Step
+		}
 	}
 	if p.Merges() {
 		u.Resume = nearParts(j)

@@ -57,5 +57,5 @@ func lose(s *step, t *task, h *History, i int, winner *api.Attempt) {
 	s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Cause: api.Cause_CAUSE_OUTRUN, Reason: reason, Usage: used}).Outlived = true
 }
 
-// Racer reports whether the attempt was bound beside another. It then saves only as it leaves, after that one has gone.
+// Racer reports whether the attempt was bound beside another. Its saves then go to the Fork, unless it leaves ahead of that one, which has gone.
 func (r *Run) Racer() bool { return r.GetAttempt().GetRaces() != 0 }

@@ -90,7 +90,7 @@ func (s *Scheduler) race(v *state.Run, spec Job, remedy racing.Remedy) []Race {
 func (r *races) pair(v, w *state.Run) {
 	if v != nil && w != nil && v.Rival == nil && w.Rival == nil {
 		v.Rival, w.Rival, v.Job.CutFrom, w.Job.CutFrom = w, v, v.Job.End, w.Job.End
-		v.Job.Untold, w.Job.Untold = false, false
+		v.Job.Untold, w.Job.Untold, v.Job.Fork, w.Job.Fork = false, false, 0, 0
 		r.racers = append(r.racers, v, w)
 	}
 }

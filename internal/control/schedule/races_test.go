@@ -175,3 +175,15 @@ func TestAJobFarBehindItsPeersIsRacedThoughItsMachineIsNotKnownToBeSlow(t *testi
 		t.Errorf("races: %v", races)
 	}
 }
+
+func TestAJobWithAForkIsRacedOnAnyIdleSlot(t *testing.T) {
+	for fork, races := range map[float64]int{0: 0, 20: 0, 600: 1} {
+		g := uneven{rig: newRig(t, Config{})}
+		g.join(Machine{Region: "r", Resources: Resources{Cores: 2}})
+		g.submit(Task{User: "ada"}, Job{Estimate: 3600, Saves: true, Fork: fork})
+		g.match()
+		if all := g.remedies(30); len(all.Races) != races {
+			t.Errorf("with a fork that is worth %v s: %v", fork, all)
+		}
+	}
+}

@@ -51,6 +51,17 @@ func (e Extent) compare(o Extent) int {
 	return cmp.Or(cmp.Compare(e.Next, o.Next), cmp.Compare(e.Within, o.Within))
 }
 
+// beats compares two lines' saves. A racer's machine was chosen for another speed than its rival's, so their times say nothing.
+func (l *line) beats(o *line) bool {
+	own, other := l.extent, o.extent
+	if l.forked() != o.forked() {
+		own.Within, other.Within = min(own.Within, 1), min(other.Within, 1)
+	}
+	return own.compare(other) > 0
+}
+
+func (l *line) forked() bool { return l.resume[0].GetForkCapability() != "" }
+
 // A line is attempts whose saves are filed together, newest first. Its save is the newest that they have left.
 type line struct {
 	id     *api.AttemptID // under which they are filed
@@ -62,10 +73,12 @@ type line struct {
 
 func linesOf(id *api.AttemptID, resume []*api.Resume) (lines []*line) {
 	for _, r := range resume {
-		i := slices.IndexFunc(lines, func(l *line) bool { return l.id.GetHandout() == r.GetHandout() })
+		filed := jobOf(id)
+		if filed.handout = r.GetHandout(); r.GetForkCapability() != "" {
+			filed = jobOf(id.Forked())
+		}
+		i := slices.IndexFunc(lines, func(l *line) bool { return jobOf(l.id) == filed })
 		if i < 0 {
-			filed := jobOf(id)
-			filed.handout = r.GetHandout()
 			i, lines = len(lines), append(lines, &line{id: filed.id()})
 		}
 		lines[i].resume = append(lines[i].resume, r)
@@ -98,7 +111,7 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		loaded, err := c.newLoader(capability, l).load(ctx, dir)
 		if l.found = err == nil; l.found {
 			l.extent = ExtentOf(loaded.Manifest)
-			if l.id.GetHandout() != id.GetHandout() { // it is stored again beside id's own saves, and must come before them
+			if jobOf(l.id) != jobOf(id) { // it is stored again beside id's own saves, and must come before them
 				loaded.Attempt = id.GetAttempt() - 1
 			}
 		}
@@ -130,7 +143,7 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 // furthest returns the first of equals, or nil if no line has a save.
 func furthest(lines []*line) (best *line) {
 	for _, l := range lines {
-		if l.found && (best == nil || l.extent.compare(best.extent) > 0) {
+		if l.found && (best == nil || l.beats(best)) {
 			best = l
 		}
 	}

@@ -63,3 +63,18 @@ func TestAnEarlierAttemptsSaveCountsIfItIsFurther(t *testing.T) {
 	second.Oldest = 2 // a restore has dropped the first
 	r.expectNote(ran(10), second, first)
 }
+
+func TestARacersSaveAndItsRivalsHideEachOtherOnlyByTheirSteps(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 1)
+	own := &api.Resume{Attempt: 1, Caches: r.all()}
+	fork := &api.Resume{Attempt: 3, Caches: r.all(), ForkCapability: r.capability(attempt(0, 9).Forked())}
+	r.saveNoted(attempt(0, 2).Forked(), ran(100))
+	r.expectNote(ran(100), own, fork)
+	r.saveNoted(attempt(0, 1), ran(10))
+	r.expectNote(ran(10), own, fork)
+	r.expectNote(ran(100), fork, own)
+	const aStepMore = `{"ran_ns":5,"steps":1}`
+	r.saveNoted(attempt(0, 3).Forked(), aStepMore)
+	r.expectNote(aStepMore, own, fork)
+}

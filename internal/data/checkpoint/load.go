@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ type loader struct {
 
 func (c *Client) newLoader(capability string, of *line) *loader {
 	return &loader{
-		Client: c, capability: capability, id: of.id, resume: of.resume, began: time.Now(),
+		Client: c, capability: cmp.Or(of.resume[0].GetForkCapability(), capability), id: of.id, resume: of.resume, began: time.Now(),
 		tried: map[offer]int{}, unreached: map[offer]bool{}, broken: map[offer]bool{},
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -74,7 +75,7 @@ func (a *Attempt) saves() bool {
 	return a.runner.cfg.Checkpoints != nil && !a.plan.Gathers() && (a.plan.Steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
 }
 
-// resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh, but a racer gives up, since it could not save.
+// resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh, but a racer gives up, since it could not win.
 func (a *Attempt) resume(ctx context.Context) error {
 	if err := a.load(ctx); err != nil || a.progress.Next() >= int(a.b.GetRace().GetFromStep()) {
 		return err
@@ -83,14 +84,18 @@ func (a *Attempt) resume(ctx context.Context) error {
 }
 
 func (a *Attempt) load(ctx context.Context) error {
-	if !a.saves() || len(a.b.GetResume()) == 0 {
+	resume := slices.Concat(a.b.GetResume(), a.b.GetFork())
+	if a.b.GetRace().GetResumesFork() {
+		resume = slices.Concat(a.b.GetFork(), a.b.GetResume())
+	}
+	if !a.saves() || len(resume) == 0 {
 		return nil
 	}
 	dir, err := a.spool.NewPath()
 	if err != nil {
 		return err
 	}
-	loaded, err := a.runner.cfg.Checkpoints.Load(ctx, a.b.GetCheckpointCapability(), a.b.GetId(), a.b.GetResume(), dir)
+	loaded, err := a.runner.cfg.Checkpoints.Load(ctx, a.b.GetCheckpointCapability(), a.b.GetId(), resume, dir)
 	var found *saves.Save
 	if err == nil {
 		found, err = saves.Read(loaded.Manifest, dir)

@@ -5,12 +5,16 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 func TestARacerSavesOnItsOwnMachinesNotice(t *testing.T) {
 	m, b := newMachine(t), saving(counter, 600)
-	b.Race = &api.Race{}
-	m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
-	bugtest.Shows(t, m.saved == nil, "4101: a wave that takes both machines of a race discards the racer's work", len(m.saved))
+	b.Race = &api.Race{ForkCapability: "given"}
+	o := m.reclaim(b, "cue", time.Minute)
+	if o.ends(reclaimedOutcome, "reclaimed"); m.saved == nil || m.savedPiece != b.GetId().Forked().GetPiece() || o.GetUsage().GetSaves() > 0 {
+		t.Fatalf("it sent %d bytes as piece %d, and told of %v", len(m.saved), m.savedPiece, o.GetUsage())
+	}
+	if m.evict(b, "cue", time.Minute, true); m.savedPiece != 0 {
+		t.Errorf("once it was told that it leads, it saved as piece %d", m.savedPiece)
+	}
 }

@@ -111,6 +111,9 @@ func (l *loop) discardSaves(ctx context.Context, id *api.AttemptID) {
 	} else if u := s.attempt.Usage(); u.GetSaves() > 0 || len(s.binding.GetResume()) > 0 {
 		l.working.Go(func() { l.checkpoints.Discard(ctx, capability, id) })
 	}
+	if forked := s.binding.GetRace().GetForkCapability(); forked != "" {
+		l.working.Go(func() { l.checkpoints.Discard(ctx, forked, id.Forked()) })
+	}
 }
 
 // trim has the attempt give up what it can of its steps from end on.

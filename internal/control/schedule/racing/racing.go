@@ -41,7 +41,11 @@ func (s *Steward) Judge(v *state.Run) Remedy {
 	j := v.Job
 	moves := (v.Saved || uncut(v)) && !j.Divisible() && j.Preempted < mostMoves
 	races := (!j.Divisible() || v.Step+1 == j.End) && v.Step < max(j.End, 1) && !j.Merge() && s.Now >= v.RaceAfter
-	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() || s.Now-v.Started < s.Config.Lease {
+	if !moves && !races || v.Rival != nil || v.Leaving || v.Trimming || !s.Planned() {
+		return None
+	} else if races && s.forkHost(v, j) != nil {
+		return Race
+	} else if s.Now-v.Started < s.Config.Lease {
 		return None
 	}
 	p := s.Prospect(v)
@@ -115,6 +119,9 @@ func (s *Steward) movePays(v *state.Run, p state.Prospect, work float64) bool {
 // Host returns the idle pilot on which j should race v, which runs the same steps, if there is one.
 func (s *Steward) Host(v *state.Run, j *state.Job) *state.Pilot {
 	j.Need.Band = v.Job.Need.Band
+	if p := s.forkHost(v, j); p != nil {
+		return p
+	}
 	if atRisk(v) {
 		if p := s.steadyHost(v, *j); p != nil {
 			return p
@@ -200,7 +207,7 @@ func (s *Steward) Started(v *state.Run, j *state.Job, p *state.Pilot) {
 // sampled bounds the pilots of one offer that a search looks at.
 const sampled = 16
 
-// fastestIdle returns about the fastest of r's waiting pilots that could start j now, on another host than apart's.
+// fastestIdle returns about the fastest of r's waiting pilots that could start j now, on another host than apart's, if that is set.
 func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot) (best *state.Pilot) {
 	var most float64
 	for _, o := range r.Offers {
@@ -212,7 +219,7 @@ func (s *Steward) fastestIdle(j *state.Job, r *state.Region, apart *state.Pilot)
 			p := o.Pilots[i]
 			p.Free.Time, p.Free.Life = s.TimeLeft(p), s.Life(p.Shape)
 			speed := s.Speeds.Speed(p)
-			if speed > most && p.Machine.Host != apart.Machine.Host && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
+			if speed > most && (apart == nil || p.Machine.Host != apart.Machine.Host) && j.Need.Fits(p.Free) && (p.Only == nil || p.Only == j.Task.Owner) && !s.Avoids(j, p) &&
 				j.Need.Band.Within(s.ReadBand(r, p.Machine.Site)) {
 				best, most = p, speed
 			}

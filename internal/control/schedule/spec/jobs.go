@@ -76,6 +76,9 @@ type Job struct {
 	Region string
 	// Rival, in a unit that is adopted, is the number of another live attempt of the same steps. The later of the two races the earlier.
 	Rival uint32
+	// Fork is for how much of its run time an earlier racer's save may be ahead of it, unless it gets past ForkStep.
+	Fork     float64
+	ForkStep uint32
 
 	// The unit is steps ID.Piece to End-1 of the job's Steps. A merge has none, and begins at Steps.
 	End, Steps uint32

@@ -64,6 +64,8 @@ type Job struct {
 	Done     float64      // run time that its save covers, beyond whole steps
 	Lost     float32      // run time that interruptions have cost it in all, if it cannot save
 	AtLeast  float32      // the longest of those runs
+	Fork     float32      // as in spec.Job, until it is raced
+	ForkStep uint32
 
 	Saves        bool
 	Guessed      bool  // need.time is what it is expected to take, and not its user's limit

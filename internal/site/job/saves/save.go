@@ -32,6 +32,8 @@ type Save struct {
 	// CopyOf is set for a save that was loaded. It is stored again under its old number,
 	// so that it hides no later save of an attempt that has yet to hear of its successor.
 	CopyOf *checkpoint.Version
+
+	forked bool // it is a racer's. Nothing waits for it, and it does not count as a save of the job's.
 }
 
 // noteVersion is what is written. An earlier note may lack the shapes of its state, and its runs, which then cover a step each.

@@ -45,7 +45,7 @@ type Saver struct {
 type Config struct {
 	Binding *api.Binding
 	Keeper  Keeper // nil if nothing is saved
-	// Races holds saves back until Release, since they would hide those of the attempt that is raced.
+	// Races files saves apart until Release, since they would hide those of the attempt that is raced.
 	Races    bool
 	Spool    *outputs.Spool
 	Meter    *meter.Meter
@@ -72,17 +72,20 @@ func (s *Saver) Warm() {
 // Offer has a save sent, in place of any that waits.
 func (s *Saver) Offer(next *Save) {
 	if s.Keeper == nil || s.Races {
-		s.Spool.Drop(next.Stale)
-		next.Stale, s.held = nil, next
+		s.held = new(*next)
+		s.held.Stale = nil
 		s.Forgo(next.Position)
-		return
+		if next.forked = s.Keeper != nil && next.CopyOf == nil && s.Binding.GetRace().GetForkCapability() != ""; !next.forked {
+			s.Spool.Drop(next.Stale)
+			return
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting != nil {
 		next.Stale = append(next.Stale, s.waiting.Stale...)
 	}
-	if s.waitingSince.IsZero() && next.CopyOf == nil {
+	if s.waitingSince.IsZero() && next.CopyOf == nil && !next.forked {
 		s.waitingSince = time.Now()
 	}
 	s.waiting = next
@@ -100,7 +103,7 @@ func (s *Saver) Offer(next *Save) {
 	go s.send()
 }
 
-// Release sends the last save that was held back.
+// Release makes a racer's last save the job's own.
 func (s *Saver) Release() {
 	if s.Races && s.held != nil {
 		s.Races = false
@@ -140,9 +143,11 @@ func (s *Saver) send() {
 		current.Stale = nil
 		began := time.Now()
 		hopeless, err := s.try(current)
-		awaited := current.CopyOf == nil && s.judge(current, err, hopeless, began)
+		awaited := current.CopyOf == nil && !current.forked && s.judge(current, err, hopeless, began)
 		failures++
 		switch {
+		case err == nil && current.forked:
+			current, failures = nil, 0
 		case err == nil:
 			s.Meter.NoteSave(current.Ran, outputs.SizeOf(current.State), true, current.Position > 0)
 			if current.CopyOf == nil {
@@ -169,11 +174,13 @@ func (s *Saver) try(current *Save) (hopeless bool, err error) {
 		_, ours := errors.AsType[*os.PathError](err)
 		return !ours || errors.Is(err, local.ErrDamaged), err
 	}
-	id, serial := s.Binding.GetId(), s.serial
-	if v := current.CopyOf; v != nil {
+	id, serial, capability := s.Binding.GetId(), s.serial, s.Binding.GetCheckpointCapability()
+	if current.forked {
+		id, capability = id.Forked(), s.Binding.GetRace().GetForkCapability()
+	} else if v := current.CopyOf; v != nil {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt, Handout: id.GetHandout()}, v.Serial
 	}
-	err = s.Keeper.Save(s.ctx, s.Binding.GetCheckpointCapability(), id, serial, p)
+	err = s.Keeper.Save(s.ctx, capability, id, serial, p)
 	if errors.Is(err, parcel.ErrSource) {
 		s.last = nil // so the next try reads every file, and finds one that is damaged
 	}
