@@ -461,8 +461,9 @@ func (x *Machine) GetUnisolated() bool {
 // A relay that cannot serve fails the call with `unavailable`; a bad session gives `unauthenticated`, and the pilot enters again.
 type SyncRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation    uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start of the pilot
-	Seq            uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`                 // rises with each request; the leader ignores one older than the newest it has seen
+	ToCentre       bool                   `protobuf:"varint,430,opt,name=to_centre,json=toCentre,proto3" json:"to_centre,omitempty"` // as it was last told, while it hears a leader
+	Incarnation    uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`             // random, new at each start of the pilot
+	Seq            uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`                             // rises with each request; the leader ignores one older than the newest it has seen
 	Machine        *Machine               `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	Held           []*Held                `protobuf:"bytes,4,rep,name=held,proto3" json:"held,omitempty"`                                      // every attempt it has, except those in reports
 	Reports        []*Report              `protobuf:"bytes,5,rep,name=reports,proto3" json:"reports,omitempty"`                                // repeated until settled
@@ -510,6 +511,13 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
 	return file_api_pilot_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SyncRequest) GetToCentre() bool {
+	if x != nil {
+		return x.ToCentre
+	}
+	return false
 }
 
 func (x *SyncRequest) GetIncarnation() uint64 {
@@ -1772,6 +1780,7 @@ type SyncResponse struct {
 	LeaderSilent  bool                   `protobuf:"varint,7,opt,name=leader_silent,json=leaderSilent,proto3" json:"leader_silent,omitempty"` // the relay has not heard from a leader lately
 	Displace      []*AttemptID           `protobuf:"bytes,21,rep,name=displace,proto3" json:"displace,omitempty"`                             // held and movable: have it save and leave, and report it stopped
 	Dismissed     bool                   `protobuf:"varint,23,opt,name=dismissed,proto3" json:"dismissed,omitempty"`                          // it gets no more work, and should leave once it holds nothing
+	ToCentre      *bool                  `protobuf:"varint,430,opt,name=to_centre,json=toCentre,proto3,oneof" json:"to_centre,omitempty"`     // the leader does not hear the region's stores, so no output could commit there. Set if the request's differs.
 	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
 	Trims         []*Trim                `protobuf:"bytes,30,rep,name=trims,proto3" json:"trims,omitempty"`                                   // answered at once, by Usage.end_step
 	Keeper        uint64                 `protobuf:"fixed64,47,opt,name=keeper,proto3" json:"keeper,omitempty"`                               // set if the relay keeps entrusted reports; new at each of its starts
@@ -1877,6 +1886,13 @@ func (x *SyncResponse) GetDisplace() []*AttemptID {
 func (x *SyncResponse) GetDismissed() bool {
 	if x != nil {
 		return x.Dismissed
+	}
+	return false
+}
+
+func (x *SyncResponse) GetToCentre() bool {
+	if x != nil && x.ToCentre != nil {
+		return *x.ToCentre
 	}
 	return false
 }
@@ -3427,8 +3443,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\xe7\x04\n" +
-	"\vSyncRequest\x12 \n" +
+	"unisolated\"\x85\x05\n" +
+	"\vSyncRequest\x12\x1c\n" +
+	"\tto_centre\x18\xae\x03 \x01(\bR\btoCentre\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
 	"\amachine\x18\x03 \x01(\v2\x10.tess.v1.MachineR\amachine\x12!\n" +
@@ -3571,7 +3588,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05nodes\x18\x01 \x03(\v2\r.tess.v1.NodeR\x05nodes\"E\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
-	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xcd\x04\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xfe\x04\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -3582,12 +3599,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
 	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12.\n" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
-	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
+	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12!\n" +
+	"\tto_centre\x18\xae\x03 \x01(\bH\x00R\btoCentre\x88\x01\x01\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
 	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\x12\x16\n" +
 	"\x06keeper\x18/ \x01(\x06R\x06keeper\x12&\n" +
 	"\x04kept\x180 \x03(\v2\x12.tess.v1.AttemptIDR\x04kept\x12,\n" +
-	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandouts\"\x80\n" +
+	"\bhandouts\x181 \x03(\v2\x10.tess.v1.BindingR\bhandoutsB\f\n" +
+	"\n" +
+	"_to_centre\"\x80\n" +
 	"\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
@@ -3942,6 +3962,7 @@ func file_api_pilot_proto_init() {
 	file_api_grid_proto_init()
 	file_api_peek_proto_init()
 	file_api_pilot_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_pilot_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
