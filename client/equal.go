@@ -19,3 +19,9 @@ func (c *Client) showForGet(ctx context.Context, task uint64, opts GetOptions) (
 	}
 	return shown, results.CheckInputs(shown.GetLineage())
 }
+
+// CheckInputs makes the check of [Client.Get] that no file counts twice, for those who take results from a task's logs.
+func (c *Client) CheckInputs(ctx context.Context, task uint64) error {
+	_, err := c.showForGet(ctx, task, GetOptions{})
+	return err
+}

@@ -24,12 +24,18 @@ For a task, print those that its jobs have stored, each under a heading. The gri
 	onlyOut := cmd.Flags().Bool("stdout", false, "print only the program's stdout")
 	onlyErr := cmd.Flags().Bool("stderr", false, "print only the program's stderr")
 	follow := cmd.Flags().BoolP("follow", "f", false, "print what one job writes as it runs, until it ends; exit 1 unless it commits")
+	equal := cmd.Flags().Bool("allow-equal-inputs", false, "as for tess get")
 	cmd.MarkFlagsMutuallyExclusive("stdout", "stderr")
 	cmd.MarkFlagsMutuallyExclusive("follow", "attempt")
 	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
 		status, err := c.Status(cmd.Context(), t.task)
 		if err != nil {
 			return err
+		}
+		if !t.isJob && !*equal && status.GetState() == client.Done { // the logs of a whole task may be its result
+			if err := c.CheckInputs(cmd.Context(), t.task); err != nil {
+				return withEqualAdvice(err)
+			}
 		}
 		t.isJob = t.isJob || status.GetTotal() == 1 && status.GetRetryOf() == 0
 		printer := func(w io.Writer) logPrinter {

@@ -131,10 +131,8 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		bar.clear()
 		if errors.Is(err, client.ErrIncomplete) {
 			return fmt.Errorf("%w\nSee tess why %d, or add --partial to fetch what there is", err, t.task)
-		} else if errors.Is(err, client.ErrEqualInputs) {
-			return fmt.Errorf("%w\nAdd the dataset again with only one of them, or add --allow-equal-inputs if both are meant to count", err)
 		} else if err != nil {
-			return err
+			return withEqualAdvice(err)
 		}
 		note(cmd, "Fetched %s (%s) into %s.", counted(result.Jobs, "job"), humanBytes(result.Bytes), rest[0])
 		for _, line := range labelled {
@@ -162,4 +160,11 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		}
 		return nil
 	})
+}
+
+func withEqualAdvice(err error) error {
+	if errors.Is(err, client.ErrEqualInputs) {
+		return fmt.Errorf("%w\nAdd the dataset again with only one of them, or add --allow-equal-inputs if both are meant to count", err)
+	}
+	return err
 }

@@ -17,3 +17,6 @@
 **Third fix.** Two files of one size that share an adler32, or with none their name, are refused if only a silent origin may have one of them. `userapi.TestAListWithTwinsNeedsTheOriginThatHasThem` shows it. Such a list must wait for that origin, or its drain.
 
 **Fourth fix.** It replaces the third, and its test. `get` compares the hashes of what a task has read, so links that no listing could see are found too: see [one file under two names](../equal-inputs.md). `userapi.TestResultsThatCountAFileTwiceAreFetchedOnlyOnRequest` shows it.
+
+**Fifth fix.** `tess logs` of a finished task makes the same check, since many programs print their result. The same test shows it. The logs of one job, or of a task that is not done, are for finding faults and are not checked. `cat` reads one file, and so counts nothing. The page has the check too.
+Like `get`, `logs` now waits while the only origin of two equal inputs is down.

@@ -10,4 +10,8 @@
 
 **Test.** `TestAProductionKnowsFilesByContentAndDescent`
 
-**Cost.** An extension reads the plans of its ancestors (not measured). Left: the trace ends at a task that has been removed, whose inputs are no longer recorded. Its outputs are compared by their bytes, so two different skims of one file then pass (`TestAProductionSeesPastARemovedTask`).
+**Cost.** An extension reads the plans of its ancestors (not measured).
+
+**Second fix.** The trace ended at a task that had been removed, so two different skims of one file passed. Each task now inherits, in its lineage, what the tasks before it ran over: their source tasks, or their files' ids in runs.
+A removed task counts with all that it read. Where that is not known, or it shared a source task with another reader, the dataset is refused with that cause. `TestAProductionSeesPastRemovedTasks` shows it.
+It costs one more pass over a source's plans when a chained task starts, and at most 512 KiB in its record. A chain that release 0.7 started has no such record, so past a removed task it needs `--allow-overlap`. Keeping removed tasks' plans was rejected, since they would never be freed.

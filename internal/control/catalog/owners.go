@@ -59,6 +59,9 @@ func (h *Header) Shown() *api.Dataset {
 	d.ReadBy = slices.DeleteFunc(slices.Clone(h.GetSeal().GetGroups()), func(group string) bool {
 		return group == d.GetGroup() || slices.Contains(d.GetSharedWith(), group)
 	})
+	if samples := Samples(h.GetSeal().GetVariants()); len(samples) > 1 {
+		d.Samples = samples
+	}
 	return d
 }
 

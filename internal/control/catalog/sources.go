@@ -48,3 +48,12 @@ func taskDigits(name string) string {
 	}
 	return ""
 }
+
+// Samples names the datasets that some variants come from. Tasks and merges keep them apart.
+func Samples(variants []*Variant) (names []string) {
+	for _, v := range variants {
+		names = append(names, v.GetDataset())
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

@@ -85,13 +85,3 @@ func TestAFormerMemberPaysForNoUploadOfTheGroups(t *testing.T) {
 	charged := slices.ContainsFunc(rows, func(r *api.QuotaRow) bool { return r.GetName() == "erin" && r.GetStoredBytes() > 0 })
 	bugtest.Shows(t, charged, "4163: an upload to a former group's dataset still counts against its uploader, who cannot remove it", rows)
 }
-
-func TestAChainOfTwoSkimsCountsNoFileTwice(t *testing.T) {
-	t.Parallel()
-	g := start(t, func(*api.Settings) {})
-	g.Write(g.Archive, "a", []byte("event"))
-	g.Run("dataset", "add", "early", "a")
-	g.Run("dataset", "add", "late", "a")
-	_, said, code := g.Try("submit", "--input-task", g.skim("early"), "--input-task", g.skim("late"), "--", "cat", "{input}")
-	bugtest.Shows(t, code == 0 && !strings.Contains(said, "twice"), "4168: a task runs over two tasks that have read the same file, with no word", said)
-}

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/platform/bugtest"
 )
 
 // file writes one of the user's own, and returns its path.
@@ -110,21 +109,4 @@ func TestAProductionKnowsFilesByContentAndDescent(t *testing.T) {
 	cutflow := over(first, "cutflow.txt")
 	g.Run(join(ofFirst, cutflow)...)                    // one job has divided its events between two outputs
 	g.Run(join(cutflow, over(later, "cutflow.txt"))...) // two outputs happen to be equal
-}
-
-func TestAProductionSeesPastARemovedTask(t *testing.T) {
-	t.Parallel()
-	g := start(t, func(*api.Settings) {})
-	g.Write(g.Archive, "a", []byte("event"))
-	g.Run("dataset", "add", "raw", "a")
-	through := func(header string) string {
-		skim := g.Run("submit", "--dataset", "raw", "--", "sh", "-c", "echo "+header+" | cat - {input} >o")
-		task := g.Run("submit", "--wait", "--input-task", skim, "--", "sh", "-c", "cat {input} >p")
-		g.Run("rm", skim)
-		return task
-	}
-	first := through("1")
-	g.refuses("twice", "dataset", "add", "all", "--from-task", first, "--from-task", through("1"))
-	_, said, code := g.Try("dataset", "add", "all", "--from-task", first, "--from-task", through("2"))
-	bugtest.Shows(t, code == 0, "3301: a dataset counts two different skims of one file, if their tasks have been removed", said)
 }

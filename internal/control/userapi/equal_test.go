@@ -31,6 +31,9 @@ func TestResultsThatCountAFileTwiceAreFetchedOnlyOnRequest(t *testing.T) {
 	if _, err := os.Stat(g.Work + "/out"); err == nil {
 		t.Error("a refused get left a folder")
 	}
+	g.refuses(named, "logs", task)
+	g.Run("logs", task, "--allow-equal-inputs")
+	g.Run("logs", task+".0")
 	g.Run("rm", "--force", task)
 	g.Run("dataset", "rm", "twice")
 	g.refuses(named, "get", merged, "out")
@@ -44,6 +47,7 @@ func TestResultsThatCountAFileTwiceAreFetchedOnlyOnRequest(t *testing.T) {
 	g.Run("dataset", "add", "one", "latest")
 	sound := run("cat {inputs} > n; echo {cut}", "--dataset", "v2", "--dataset", "one", "--each", "cut=x,y")
 	g.Run("get", sound, "sound")
+	g.Run("logs", sound)
 	g.Run("dataset", "add", "outputs", "--from-task", sound)
 	g.Run("get", run("cat {inputs} > n", "--dataset", "outputs"), "chained")
 }

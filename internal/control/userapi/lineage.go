@@ -23,6 +23,7 @@ const (
 	maxLeftOutBytes = 2 << 20
 	maxCodeBytes    = 512 << 10
 	maxEqualBytes   = 1 << 20
+	maxReadsBytes   = 512 << 10
 )
 
 // lineageReader gathers the lineage of some tasks, with each task in it once.
@@ -33,12 +34,15 @@ type lineageReader struct {
 	left       map[string]bool
 	bytes      int // of what is left out
 	equalBytes int
+	readsBytes int
+	hasReads   map[uint64]bool
+	shown      bool   // it is for an answer, which has no reads
 	unfinished uint64 // a task whose failed jobs are yet to be retried, and not left out
 	brief      bool   // do not compare the tasks' own inputs, which reads all their jobs
 }
 
 func newLineageReader(r pebble.Reader) *lineageReader {
-	return &lineageReader{r: r, lineage: &api.Lineage{}, tasks: map[uint64]bool{}, left: map[string]bool{}}
+	return &lineageReader{r: r, lineage: &api.Lineage{}, tasks: map[uint64]bool{}, left: map[string]bool{}, hasReads: map[uint64]bool{}}
 }
 
 // readLineage says what the outputs of some tasks come from, and what they leave out.
@@ -113,6 +117,13 @@ func (l *lineageReader) read(task uint64) error {
 			return err
 		}
 		l.noteEqual(equal)
+	}
+	if !l.shown {
+		reads, err := readsOf(chain)
+		if err != nil {
+			return err
+		}
+		l.noteReads(reads)
 	}
 	if original := chain[0].Info.GetRetryOf(); original != 0 {
 		l.leaveOut(&api.Omission{Task: task, Reason: fmt.Sprintf("it is a retry, and has only some jobs of task %d", original)})
@@ -202,6 +213,7 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 			l.leaveOut(o)
 		}
 		l.noteEqual(inherited.GetEqualInputs())
+		l.noteReads(inherited.GetReads()...)
 	}
 	if logged {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -17,7 +18,7 @@ import (
 // checkOverlap refuses a new source whose events another source has too, under the same labels. That is so if two tasks among
 // the sources and their ancestors have read one file. Two outputs of one task do not overlap: it may have divided its events between them.
 func (p *production) checkOverlap(r pebble.Reader) error {
-	d := &descent{production: p, r: r, readBy: map[reading]reader{}, chains: map[uint64]queue.Chain{}}
+	d := &descent{production: p, r: r, readBy: map[reading]reader{}, chains: map[uint64]queue.Chain{}, past: map[uint64]*api.Reads{}, drawers: map[ancestor][]drawer{}}
 	for _, source := range p.sources {
 		d.source, d.visited = source.GetTask(), map[ancestor]bool{}
 		chain, err := d.chain(d.source)
@@ -29,13 +30,14 @@ func (p *production) checkOverlap(r pebble.Reader) error {
 			if _, leftOut := slices.BinarySearch(source.GetFailedJobs(), job); leftOut || plan.GetIntermediate() || err != nil {
 				return true, err
 			}
+			d.drawOn(everything, labelsOf(plan), drawer{task: d.source, source: d.source})
 			return true, d.noteInputs(chain, plan, labelsOf(plan))
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return d.checkDoubts()
 }
 
 func labelsOf(plan *queue.Plan) string { return fmt.Sprintf("%q", plan.GetLabels()) }
@@ -46,6 +48,8 @@ type descent struct {
 	r       pebble.Reader
 	readBy  map[reading]reader
 	chains  map[uint64]queue.Chain
+	past    map[uint64]*api.Reads // by task or retry
+	drawers map[ancestor][]drawer
 	source  uint64
 	visited map[ancestor]bool
 }
@@ -64,6 +68,8 @@ type (
 	}
 )
 
+const allJobs = math.MaxUint32
+
 // chain returns that of a task, or of the task that it retries. It is nil for one that has been removed.
 func (d *descent) chain(task uint64) (queue.Chain, error) {
 	if chain, known := d.chains[task]; known {
@@ -78,7 +84,7 @@ func (d *descent) chain(task uint64) (queue.Chain, error) {
 		chain, err = nil, nil
 	}
 	d.chains[task] = chain
-	return chain, err
+	return chain, cmp.Or(err, d.recall(chain))
 }
 
 func (d *descent) noteInputs(chain queue.Chain, plan *queue.Plan, labels string) error {
@@ -94,6 +100,7 @@ func (d *descent) noteInputs(chain queue.Chain, plan *queue.Plan, labels string)
 	}
 	if plan.GetLeaf() {
 		task = chain[0].Info.GetSources()[0]
+		d.drawOn(task, labels, drawer{task: chain[0].ID, source: d.source})
 	}
 	for _, part := range plan.GetParts() {
 		err := d.visit(ancestor{task, part, labels})
@@ -110,18 +117,20 @@ func (d *descent) noteInputs(chain queue.Chain, plan *queue.Plan, labels string)
 // outputsOf stands for a job's object, whichever attempt or retry made that.
 func outputsOf(task uint64, job uint32) string { return fmt.Sprintf("%d.%d", task, job) }
 
-// noteFile knows an output by where it comes from, since those of different events may be equal. Any other file, and one
-// whose task has been removed, goes by its bytes, and also by its path, since it may have been mended and added again.
+// noteFile knows an output by where it comes from, since those of different events may be equal. Any other file
+// goes by its bytes, and also by its path, since it may have been mended and added again.
 func (d *descent) noteFile(task uint64, f *api.File, labels string) error {
 	by, place := reader{task, d.source, f.GetPath()}, reading{labels: labels, object: f.GetObject(), path: f.GetPath()}
 	if maker, job := f.Maker(); maker != 0 {
 		chain, err := d.chain(maker)
 		if err != nil {
 			return err
-		} else if chain != nil {
-			place.object = outputsOf(chain[0].ID, job)
-			return cmp.Or(d.note(place, by), d.visit(ancestor{chain[0].ID, job, labels}))
+		} else if maker = cmp.Or(d.past[maker].GetTask(), maker); chain != nil {
+			maker = chain[0].ID
 		}
+		place.object = outputsOf(maker, job)
+		d.drawOn(maker, labels, drawer{task: task, source: d.source})
+		return cmp.Or(d.note(place, by), d.visit(ancestor{maker, job, labels}))
 	}
 	if err := d.note(place, by); err != nil || f.GetSize() == 0 || len(f.GetHash()) == 0 {
 		return err
@@ -157,14 +166,20 @@ func countsTwice(why string) error {
 	return invalid("%s, so the dataset would count it twice: leave one of them out, or add --allow-overlap", why)
 }
 
+func (d *descent) isNew(a ancestor) bool {
+	defer func() { d.visited[a] = true }()
+	return !d.visited[a]
+}
+
 func (d *descent) visit(a ancestor) error {
-	if d.visited[a] {
+	if !d.isNew(a) {
 		return nil
 	}
-	d.visited[a] = true
 	chain, err := d.chain(a.task)
-	if chain == nil {
+	if err != nil {
 		return err
+	} else if chain == nil {
+		return d.visitWhole(a.task, a.labels)
 	}
 	v, state, err := chain.Find(a.job)
 	if state == "" {

@@ -72,6 +72,7 @@ func (svc *Service) holdOutputs(ctx context.Context, req *api.AddDatasetRequest,
 	if err != nil {
 		return nil, err
 	}
+	p.joinSample(added)
 	for _, all := range added {
 		if err := svc.fetchMatches(ctx, all, cmp.Or(req.GetGlob(), p.base.GetSeal().GetGlob())); err != nil {
 			return nil, err
@@ -167,6 +168,26 @@ func (p *production) inherit(r pebble.Reader) error {
 		f.Id, p.files = 0, append(p.files, product{task, job, variants[m.Variant], f})
 		return true, queue.CheckKept(r, f)
 	})
+}
+
+// joinSample keeps a dataset that is one sample so, when it is extended by tasks over datasets of other names.
+// A task that has several samples, or other metadata than the rest, keeps its names.
+func (p *production) joinSample(added []*results) {
+	base := p.base.GetSeal().GetVariants()
+	if len(catalog.Samples(base)) != 1 {
+		return
+	}
+	meta := func(v *catalog.Variant) map[string]string { return split.Overlaid(v.GetMeta(), p.req.GetMeta()) }
+	unlike := func(v *catalog.Variant) bool {
+		return !slices.ContainsFunc(base, func(old *catalog.Variant) bool { return maps.Equal(meta(old), meta(v)) })
+	}
+	for _, all := range added {
+		if variants := all.variants.List; len(catalog.Samples(variants)) == 1 && !slices.ContainsFunc(variants, unlike) {
+			for _, v := range variants {
+				v.Dataset = base[0].GetDataset()
+			}
+		}
+	}
 }
 
 func (p *production) variant(v *catalog.Variant) uint32 {

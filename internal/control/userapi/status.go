@@ -138,7 +138,7 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 			resp.BundleCapability, resp.Stores = svc.front.GrantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
 		lineage := newLineageReader(r)
-		lineage.brief = !req.GetCompareInputs()
+		lineage.shown, lineage.brief = true, !req.GetCompareInputs()
 		if status.GetState() != queue.Done {
 			lineage.unfinished = req.GetTask()
 		}

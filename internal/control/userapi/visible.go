@@ -19,7 +19,9 @@ import (
 // visible returns a lineage with nothing but numbers and hashes of the tasks that the caller may not see, so it still says
 // what is incomplete. A removed task whose readers were never recorded is shown only to heir, who owns the lineage.
 func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir string) *api.Lineage {
-	lineage = proto.CloneOf(lineage)
+	if lineage = proto.CloneOf(lineage); lineage != nil {
+		lineage.Reads = nil
+	}
 	caller, seen := auth.Caller(ctx), map[uint64]bool{}
 	for _, c := range lineage.GetCode() {
 		if c.GetOwner() != "" {
