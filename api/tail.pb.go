@@ -152,10 +152,13 @@ type TailStanding struct {
 	Committed     *TailPoint             `protobuf:"bytes,3,opt,name=committed,proto3" json:"committed,omitempty"` // the newest that a leader has called so, whether or not this store holds it
 	Base          *TailPoint             `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`           // of its state; unset if it has none, and then it has no entries
 	Last          *TailPoint             `protobuf:"bytes,5,opt,name=last,proto3" json:"last,omitempty"`
-	Certain       *TailPoint             `protobuf:"bytes,6,opt,name=certain,proto3" json:"certain,omitempty"`     // the newest that it holds and knows to be committed
-	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"` // only the epoch and the stores
-	Led           bool                   `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`            // for settle: a leader is at work
-	Damaged       bool                   `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`    // it had a log, and has found that damaged
+	Certain       *TailPoint             `protobuf:"bytes,6,opt,name=certain,proto3" json:"certain,omitempty"`            // the newest that it holds and knows to be committed
+	Directory     *Directory             `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`        // only the epoch and the stores
+	Led           bool                   `protobuf:"varint,8,opt,name=led,proto3" json:"led,omitempty"`                   // for settle: a leader is at work
+	Damaged       bool                   `protobuf:"varint,9,opt,name=damaged,proto3" json:"damaged,omitempty"`           // it has had more of the log, and lost that to damage
+	LedMs         int64                  `protobuf:"varint,10,opt,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // when it last knew a leader to be at work, by its own clock
+	NowMs         int64                  `protobuf:"varint,11,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // by the same clock
+	Restarted     bool                   `protobuf:"varint,12,opt,name=restarted,proto3" json:"restarted,omitempty"`      // since it last heard a leader at work
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +252,27 @@ func (x *TailStanding) GetLed() bool {
 func (x *TailStanding) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *TailStanding) GetLedMs() int64 {
+	if x != nil {
+		return x.LedMs
+	}
+	return 0
+}
+
+func (x *TailStanding) GetNowMs() int64 {
+	if x != nil {
+		return x.NowMs
+	}
+	return 0
+}
+
+func (x *TailStanding) GetRestarted() bool {
+	if x != nil {
+		return x.Restarted
 	}
 	return false
 }
@@ -531,7 +555,7 @@ const file_api_tail_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\"%\n" +
 	"\vTailRequest\x12\x16\n" +
-	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xdc\x02\n" +
+	"\x06settle\x18\x01 \x01(\bR\x06settle\"\xa8\x03\n" +
 	"\fTailStanding\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\x06leader\x18\x02 \x01(\v2\x12.tess.v1.TailPointR\x06leader\x120\n" +
@@ -541,7 +565,11 @@ const file_api_tail_proto_rawDesc = "" +
 	"\acertain\x18\x06 \x01(\v2\x12.tess.v1.TailPointR\acertain\x120\n" +
 	"\tdirectory\x18\a \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x10\n" +
 	"\x03led\x18\b \x01(\bR\x03led\x12\x18\n" +
-	"\adamaged\x18\t \x01(\bR\adamaged\"7\n" +
+	"\adamaged\x18\t \x01(\bR\adamaged\x12\x15\n" +
+	"\x06led_ms\x18\n" +
+	" \x01(\x03R\x05ledMs\x12\x15\n" +
+	"\x06now_ms\x18\v \x01(\x03R\x05nowMs\x12\x1c\n" +
+	"\trestarted\x18\f \x01(\bR\trestarted\"7\n" +
 	"\tTailEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06sealed\x18\x02 \x01(\fR\x06sealed\"\xef\x01\n" +

@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -144,6 +145,9 @@ func newRestoreCommand() *cobra.Command {
 					"To go back to this backup, stop them all, and then restore again.", dir)
 				return nil
 			}
+			if len(found.Unheard) > 0 {
+				note(cmd, "These stores did not answer: %s. If the grid's matchmakers are still at work, %s will never serve.", strings.Join(found.Unheard, ", "), dir)
+			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "%s Next:\n  tess matchmaker --dir %s --advertise %s\n"+
 				"and then start the other matchmakers with empty folders.\n", describeRestore(found), dir, address)
 			return nil
@@ -166,6 +170,12 @@ func newRestoreCommand() *cobra.Command {
 func describeRestore(found *logtail.Recovered) string {
 	const skipped = "so ids skip ahead, and jobs that were running run again."
 	switch {
+	case found.Whole && found.LacksChanges:
+		return fmt.Sprintf("Restored, with the log that %s has kept. Users have lost nothing, but the stores lack the last changes to the servers, keys or layout. "+
+			"Repeat any admin's command which said that a restore would forget it.", found.From)
+	case found.Unwitnessed:
+		return fmt.Sprintf("Restored, with the log that %s has kept. Every store has been down since it last heard the matchmakers, and no origin, cache or relay answers. "+
+			"The grid may have gone further with other stores, %s\nIf you added stores, restore again with --store HOST:PORT. To keep the ids, restore again with one of those servers running.", found.From, skipped)
 	case found.Whole:
 		return fmt.Sprintf("Restored, with the log that %s has kept: nothing that anybody was told is lost.", found.From)
 	case found.From != "":

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/internal/data/tail"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/platform/bugtest"
+	"example.org/tess/internal/platform/node"
 )
 
 const nothingLost = "nothing that anybody was told is lost"
@@ -123,11 +124,33 @@ func TestARestoreWithNoWitnessOfNewerStores(t *testing.T) {
 		g.Kill(name)
 	}
 	startNodes(t, g, added...)
-	g.Run("submit", "--", "true")
+	task := g.Run("submit", "--", "true")
 	wipe(t, g, slices.Concat(members, added)...)
 	startNodes(t, g, old...)
-	_, said, _ := g.Try(restoreInto(g, "b")...)
-	bugtest.Shows(t, strings.Contains(said, nothingLost), "3113: a restore that nobody tells of newer stores forgets a task, and vouches for all", said)
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "may have gone further with other stores") {
+		t.Fatalf("with a task forgotten it exits %d: %s", code, said)
+	}
+	startNodes(t, g, members...)
+	if g.Run("submit", "--", "true") == task {
+		t.Errorf("two tasks have the number %s", task)
+	}
+}
+
+func TestARestoreSaysThatTheStoresLackAnAdminsChange(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	g.Run("admin", "ban", "bob")
+	g.Eventually("a cache knows of it", func() bool { return len(node.SavedDirectory(g.Process(named(g, "cache")[0]).Dir).GetBanned()) > 0 })
+	wipe(t, g, named(g, "matchmaker")...)
+	startNodes(t, g, named(g, "store")...)
+	if _, said, code := g.Try(restoreInto(g, "b")...); code != 0 || !strings.Contains(said, "Repeat any admin's command") {
+		t.Errorf("it exits %d: %s", code, said)
+	}
 }
 
 func TestANewLeaderAnswersReadsWithOneStoreUp(t *testing.T) {

@@ -8,8 +8,10 @@
 
 **Fix.** The leader puts a MAC on each directory's bans, revocations, robots and key ids. A server that is sent a directory which lacks one joins again with its own. The leader takes them if the MAC holds and the epoch lies in the history that the restore left out. A restored leader holds others' calls for 2 s.
 
-**What stays open.** A ban comes back only when an upgraded server that knew it reports. The tokens of the restored members are spared, or none might be left.
+`--backup-only` also takes them from the stores' log, if it can read that, so they hold from the first call.
 
-**Test.** `TestRunningServersBringBackWhatABackupLacks`, `TestOnlyTheLostHistorysOwnDenialsAreRecalled`.
+**What stays open.** If no store's log can be read, a ban comes back only when an upgraded server that knew it reports. The tokens of the restored members are spared, or none might be left.
+
+**Test.** `TestRunningServersBringBackWhatABackupLacks`, `TestOnlyTheLostHistorysOwnDenialsAreRecalled`, `TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans`.
 
 **Cost.** Optional fields, and one join by each server after an `unban`. Not measured.

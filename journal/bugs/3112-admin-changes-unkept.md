@@ -8,6 +8,8 @@
 
 **Fix.** The answer has a header, the command says that a restore would forget the change, and the Go client has `Unkept`. Refusing was rejected: a new store needs a token and perhaps a region, and a ban or a new key must not wait for the stores. The change is still lost if the matchmakers' disks go before the stores return.
 
-**Test.** `TestAnAdminIsToldOfAChangeThatTheStoresLack`.
+The exit code stays 0. The change is in force, and on a majority of the matchmakers' disks. A script that took 75 for "try again" would rotate a key twice, and one that adds stores would stop. So a script learns only from stderr that a restore would forget the change, and the restore itself must not then vouch for it. It now compares the restored directory with those of the running servers, and tells the admin to repeat such commands.
+
+**Test.** `TestAnAdminIsToldOfAChangeThatTheStoresLack` and `TestARestoreSaysThatTheStoresLackAnAdminsChange`.
 
 **Cost.** One header, `Tess-Unkept`.

@@ -8,8 +8,10 @@
 
 **Fix.** It also asks the caches, relays and origins which stores they know, and waits for those. They can only add to the list.
 
-This stays open if none of those servers runs either. Nothing that can be heard then knows of the new stores, and the case looks just like a power cut. Skipping numbers at every restore was rejected, since it ends running jobs and needs a right clock.
+If none of those servers answers, and every store has restarted since it last heard a leader, nothing that can be heard would know of new stores. That looks just like a power cut, so no restore can find them. It then no longer vouches for the state: it says why, and skips numbers. Doing so at every restore was rejected, since it ends running jobs and needs a right clock.
 
-**Test.** `TestARestoreWaitsForStoresThatOnlyOtherServersKnow`. `TestARestoreWithNoWitnessOfNewerStores` is expected to fail.
+One form is left, in which the old stores were only cut off, and no other server runs. To each of them that is the same as the death of the matchmakers' machines, which is the ordinary reason for a restore.
 
-**Cost.** A restore waits up to 3 s for servers that are silent. Every server answers `/v1/stores`.
+**Test.** `TestARestoreWaitsForStoresThatOnlyOtherServersKnow` and `TestARestoreWithNoWitnessOfNewerStores`.
+
+**Cost.** A restore waits up to 3 s for servers that are silent. Every server answers `/v1/stores`. After a full stop, a restore with only the stores running skips numbers, and runs unfinished jobs again.

@@ -1,11 +1,13 @@
-# A restore overlooks damage among a store's log entries
+# A restore overlooked damage among a store's log entries
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the stores' fixes.
 
-Rank 2 (several faults together, as 4053), LOSS.
+**How it showed.** One store was lost, and another had a bit flipped among its entries. `restore --without` said that nothing was lost, forgot a committed task, and used its number again.
 
-Trigger: as 4053, but the flipped bit is in a segment of entries, not in tail/state.v1. `restore --without` says "nothing that anybody was told is lost", forgets a committed task, and its number is used again.
+**Cause.** A store took any bad record for the end of a write that a crash had cut off.
 
-Cause: internal/data/tail/disk.go:96 takes any bad record for a crash's torn end, even with whole records after it. :123 sets Damaged only if Base is nil. To try: set it for a bad record that is not the file's last.
+**Fix.** After each sync a store notes its last entry in a small file, and it counts as damaged while it has less. That also finds a damaged length, a truncated segment and a missing one, which the records alone cannot tell from a crash. The note is not synced, so after a power cut it may say too little. A whole record with a wrong checksum therefore counts as damage too. A store that is damaged counts as lost in a restore, which then skips numbers and says so.
 
-Runs: 2 of 2; 0.7.0 1 of 1; control passes.
+**Test.** `TestLostEntriesCountAsDamageUntilALeaderHasSentThemAgain`, and `TestWhatWasNeverAcknowledgedOrIsTakenBackIsNoDamage` for the sound neighbours.
+
+**Cost.** One unsynced write with each sync of the log, not measured. A new file, `tail/bookmark`.

@@ -1,11 +1,13 @@
-# 4062 remains where the central stores share one --site
+# Two silent regions and a restart stopped a small grid with one central site
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the stores' fixes.
 
-Rank 3, HANG.
+**How it showed.** A grid had one matchmaker, three central stores at one site, and a store in each of two regions. With those two down, it took no work after a restart.
 
-Trigger: one matchmaker, three central stores with `--site lab`, and one store in each of two regions. Those two are down, and the matchmaker restarts. `submit` exits 75. The message names the stores, and `node remove` of one is accepted.
+**Cause.** The fix of [4062](4062-two-silent-regions.md) made all regions one zone only beside two central sites.
 
-Cause: internal/control/logtail/office.go:84 joins the regions into one zone only if centralSites, though central stores of one site are each a zone too (the default case). To try: join them whenever there are two central zones.
+**Fix.** They are one zone beside any two central stores.
 
-Runs: 2 of 2; 0.7.0 has it too (1 of 1); control passes.
+**Test.** `TestASmallGroupDoesWithoutTwoRegions`.
+
+**Cost.** Such a grid now has [4063](4063-small-grid-refuses-regions-stores.md) too: its two regions no longer confirm work while every central store is down. That takes three stores to fail beside a running matchmaker, where one cut of the centre's link silences all regions.

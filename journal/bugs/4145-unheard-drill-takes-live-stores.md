@@ -1,11 +1,17 @@
-# A drill whose restore heard no store still overwrites the live grid's log
+# A drill whose restore heard no store overwrote the live grid's log
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the stores' fixes.
 
-Rank 2, LOSS.
+**How it showed.** `restore --backup-only` ran beside a live grid, through a dead proxy. Its folder was started, and took the stores when the live matchmakers all restarted. A committed task was gone.
 
-Trigger: `restore --backup-only` beside a live grid cannot reach the stores (here a dead --proxy). It does not say so, and prints "Next: tess matchmaker ...". That is started, hears the live leader, and waits. The live matchmakers are stopped for 10 s and started again. They are "replaced"; the next restore says that nothing is lost, and a committed task is gone.
+**Cause.** Only a store that the restore had heard could mark it as a drill, or object later.
 
-Cause: internal/control/logtail/recover.go:100 marks a drill only if a store said Led; with none heard, Succession.Stores is empty too, so office.judge never says errOvertaken. replica/core/history.go:137 takes a refused connection for the old group's end. By reading, stores of 0.7.0 never say Led either. To try: have --backup-only stop for silent stores unless --without names them.
+**Fix.** Each store remembers when it last knew a leader to be at work. A group whose restore may have left something out claims no store that has been led since, and it goes on asking that until it has the stores that it needs. For a store that the restore heard, it compares two of that store's own readings. For another it compares two spans, each on one clock. A message counts only once another has followed it, since a paused store finds old ones when it wakes. This also covers a leader that was paused during the restore.
 
-Runs: 2 of 2; 0.7.0 has it too (1 of 1); control passes.
+Making `--backup-only` stop for silent stores was rejected: it is used when the stores are down.
+
+Stores of release 0.7 keep no such time. They stop a drill only if it heard them, and the log has grown since.
+
+**Test.** `TestADrillThatHeardNoStoreNeverTakesThem`, `TestARestoreThatForgetsGivesWayToAGroupThatHasWorkedSince` and `TestAStoreRemembersWhenItWasLedButNotWhatWaitedForItToWake`.
+
+**Cost.** New fields in `Look` and the ledger, and one unsynced write a second on each store. If a clock jumps between such a restore and its start, the restore may have to be made again.

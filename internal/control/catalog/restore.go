@@ -11,13 +11,22 @@ import (
 
 // Used returns the numbers from which SkipIDs and SkipVersions count.
 func Used(tx *record.Txn) (files, versions uint64) {
-	c := counters(tx)
-	versions = uint64(c.GetVersionFloor())
-	tx.Check(record.Each(tx.Batch, datasetsKey(), datasetsKey().End(), func(_ record.Key, h *Header) (bool, error) {
-		versions = max(versions, uint64(h.GetDataset().GetVersion()))
+	highest, err := HighestVersion(tx.Batch)
+	tx.Check(err)
+	return counters(tx).GetFiles(), uint64(highest)
+}
+
+// HighestVersion returns the highest that any dataset has had, or that a restore has skipped.
+func HighestVersion(r pebble.Reader) (uint32, error) {
+	highest, err := VersionFloor(r)
+	if err != nil {
+		return 0, err
+	}
+	err = record.Each(r, datasetsKey(), datasetsKey().End(), func(_ record.Key, h *Header) (bool, error) {
+		highest = max(highest, h.GetDataset().GetVersion())
 		return true, nil
-	}))
-	return c.GetFiles(), versions
+	})
+	return highest, err
 }
 
 // restoreSince returns an entry's File.restore. The version floor names a restore, since each one raises it.

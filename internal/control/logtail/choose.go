@@ -57,6 +57,37 @@ func (s source) successor(heard map[string]*api.TailStanding, floor uint64) *Led
 	return l
 }
 
+// date makes a succession give way to an old group that is at work after nowMs.
+func (s *Succession) date(heard map[string]*api.TailStanding, nowMs int64) {
+	s.MadeMs = nowMs
+	for _, name := range s.Stores {
+		s.LedMs = append(s.LedMs, heard[name].LedMs)
+	}
+}
+
+// overtaken reports whether a store, which was asked at askedMs, shows that the grid has gone on since the restore.
+func (s *Succession) overtaken(name string, store *api.TailStanding, askedMs int64) bool {
+	switch i := slices.Index(s.GetStores(), name); {
+	case s.GetDrill():
+		return true
+	case i >= 0:
+		return store.Last.Compare(s.Of) > 0 || i < len(s.LedMs) && store.LedMs > s.LedMs[i]
+	}
+	// Each span is by one clock. If that has jumped, the worst is that the restore must be made again with the store in reach.
+	unled := store.NowMs - store.LedMs
+	return s.GetMadeMs() != 0 && store.LedMs != 0 && unled >= 0 && unled < askedMs-s.MadeMs
+}
+
+// allRestarted reports whether every store has been down since it last heard a leader, who may have gone on with new ones meanwhile.
+func allRestarted(heard map[string]*api.TailStanding) bool {
+	for _, s := range heard {
+		if !s.GetRestarted() {
+			return false
+		}
+	}
+	return len(heard) > 0
+}
+
 // forgetful counts the stores that may have had more than they have: their log is damaged, or their disk is empty.
 func forgetful(heard map[string]*api.TailStanding) (n int) {
 	for _, s := range heard {

@@ -24,8 +24,21 @@ func TestAGroupThatKnowsOfNoLogStopsWhenAStoreHoldsOneAgainstIt(t *testing.T) {
 	if o.lost("1", errors.New("no answer")); s.Unkept() {
 		t.Error("it stops for a store that is only down")
 	}
-	o.lost("0", o.judge("0", &api.TailStanding{Committed: &api.TailPoint{Group: 3}}, 1))
+	o.lost("0", o.judge("0", &api.TailStanding{Committed: &api.TailPoint{Group: 3}}, 1, 0))
 	if problems, _ := s.Problems(); !s.Unkept() || len(problems) == 0 {
 		t.Error("it goes on, and the check passes")
+	}
+}
+
+func TestARestoreThatForgetsGivesWayToAGroupThatHasWorkedSince(t *testing.T) {
+	const made, asked, skew = 1000, 5000, 700_000
+	s := &Succession{Stores: []string{"heard"}}
+	s.date(map[string]*api.TailStanding{"heard": {LedMs: skew + made - 1}}, made)
+	for _, name := range []string{"heard", "unheard"} {
+		for led, want := range map[int64]bool{0: false, skew + made - 1: false, skew + made + 1: true} {
+			if s.overtaken(name, &api.TailStanding{LedMs: led, NowMs: skew + asked}, asked) != want {
+				t.Errorf("with the %s store last led at %d, overtaken is %t", name, led, !want)
+			}
+		}
 	}
 }

@@ -147,6 +147,7 @@ func (f *feeder) follow(ctx context.Context) (err error) {
 
 // look returns the store's standing, if it has nothing against this leader.
 func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
+	asked := time.Now()
 	standing, err := f.looks.Look(ctx, new(api.TailRequest))
 	if err != nil {
 		return nil, err
@@ -158,7 +159,9 @@ func (f *feeder) look(ctx context.Context) (*api.TailStanding, error) {
 		return nil, err
 	}
 	doubted := false
-	f.update(f.office, func() { doubted, err = f.office.doubted, f.office.judge(f.name, standing, committed) })
+	f.update(f.office, func() {
+		doubted, err = f.office.doubted, f.office.judge(f.name, standing, committed, asked.UnixMilli())
+	})
 	// The store may only have heard a later leader, of whom this one has yet to hear.
 	if errors.Is(err, errOtherHistory) && doubted && f.Log.Barrier(ctx) == nil && f.Log.Mark().Term == f.office.self.Term {
 		f.Log.Outdate(fmt.Sprintf("store %s has seen a later one", f.name))

@@ -155,11 +155,14 @@ func (x *Reign) GetIndex() uint64 {
 
 // Succession is what a restore has made sure of: these stores had nothing past this point.
 type Succession struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Of            *api.TailPoint         `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
-	Stores        []string               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
-	Matchmakers   []string               `protobuf:"bytes,3,rep,name=matchmakers,proto3" json:"matchmakers,omitempty"` // the old ones' addresses, which the new group asks before it leads
-	Drill         bool                   `protobuf:"varint,4,opt,name=drill,proto3" json:"drill,omitempty"`            // the old group was at work, and further on, so the new one must never claim a store
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Of          *api.TailPoint         `protobuf:"bytes,1,opt,name=of,proto3" json:"of,omitempty"`
+	Stores      []string               `protobuf:"bytes,2,rep,name=stores,proto3" json:"stores,omitempty"`
+	Matchmakers []string               `protobuf:"bytes,3,rep,name=matchmakers,proto3" json:"matchmakers,omitempty"` // the old ones' addresses, which the new group asks before it leads
+	Drill       bool                   `protobuf:"varint,4,opt,name=drill,proto3" json:"drill,omitempty"`            // the old group was at work, and further on, so the new one must never claim a store
+	// These are set if the restore may have left something out. It was a drill all the same if the old group has been at work since.
+	MadeMs        int64   `protobuf:"varint,5,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	LedMs         []int64 `protobuf:"varint,6,rep,packed,name=led_ms,json=ledMs,proto3" json:"led_ms,omitempty"` // as each of the stores gave it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +223,20 @@ func (x *Succession) GetDrill() bool {
 		return x.Drill
 	}
 	return false
+}
+
+func (x *Succession) GetMadeMs() int64 {
+	if x != nil {
+		return x.MadeMs
+	}
+	return 0
+}
+
+func (x *Succession) GetLedMs() []int64 {
+	if x != nil {
+		return x.LedMs
+	}
+	return nil
 }
 
 type Command struct {
@@ -351,13 +368,15 @@ const file_internal_control_logtail_ledger_proto_rawDesc = "" +
 	"\x05Reign\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x06R\x03run\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\x80\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xb0\x01\n" +
 	"\n" +
 	"Succession\x12\"\n" +
 	"\x02of\x18\x01 \x01(\v2\x12.tess.v1.TailPointR\x02of\x12\x16\n" +
 	"\x06stores\x18\x02 \x03(\tR\x06stores\x12 \n" +
 	"\vmatchmakers\x18\x03 \x03(\tR\vmatchmakers\x12\x14\n" +
-	"\x05drill\x18\x04 \x01(\bR\x05drill\"\xae\x01\n" +
+	"\x05drill\x18\x04 \x01(\bR\x05drill\x12\x17\n" +
+	"\amade_ms\x18\x05 \x01(\x03R\x06madeMs\x12\x15\n" +
+	"\x06led_ms\x18\x06 \x03(\x03R\x05ledMs\"\xae\x01\n" +
 	"\aCommand\x12.\n" +
 	"\x05begin\x18\x01 \x01(\v2\x16.tess.logtail.v1.ReignH\x00R\x05begin\x12\x1a\n" +
 	"\arequire\x18\x02 \x01(\bH\x00R\arequire\x12\x1e\n" +

@@ -73,15 +73,16 @@ func (o *office) list(nodes []*api.Node) {
 	o.choose()
 }
 
-// zones puts each store with its region, or at the centre with its site. Beside two central sites, all regions are one zone.
-// Two must be left when one is lost, so where they would be too few, or the centre has one site, each store stands alone.
+// zones puts each store with its region, or at the centre with its site. Beside two central stores, all regions are one zone.
+// Two must be left when one is lost, so the stores of a centre with one site stand alone, as do all if the zones would be too few.
 func zones(nodes []*api.Node) map[string]string {
-	centralSites := placement.Apart(placement.AtHome(nodes, placement.Centre))
+	central := slices.DeleteFunc(slices.Clone(nodes), func(n *api.Node) bool { return n.Region != placement.Centre })
+	centralSites := placement.Apart(central)
 	zones, alone, distinct := map[string]string{}, map[string]string{}, map[string]bool{}
 	for _, n := range nodes {
 		alone[n.Name] = "store " + n.Name
 		switch {
-		case n.Region != placement.Centre && centralSites:
+		case n.Region != placement.Centre && len(central) > 1:
 			zones[n.Name] = "regions"
 		case n.Region != placement.Centre:
 			zones[n.Name] = "region " + n.Region
@@ -127,12 +128,12 @@ func (o *office) count(counts func(*store) bool) (n int) {
 	return n
 }
 
-// judge says why a store must not be claimed, if so. committed is the leader's index from after the store spoke.
-func (o *office) judge(name string, s *api.TailStanding, committed uint64) error {
-	switch succession := o.ledger.GetSuccession(); {
+// judge says why a store must not be claimed, if so. committed is the leader's index from after the store spoke, and askedMs its time from before.
+func (o *office) judge(name string, s *api.TailStanding, committed uint64, askedMs int64) error {
+	switch {
 	case s.Committed.CompareGroup(o.self) > 0:
 		return errRestored
-	case succession.GetDrill(), succession != nil && slices.Contains(succession.Stores, name) && s.Last.Compare(succession.Of) > 0:
+	case o.ledger.GetSuccession().overtaken(name, s, askedMs):
 		return errOvertaken
 	case s.Committed.CompareGroup(o.self) == 0 && o.ledger.lacks(s.Committed, o.self.At(o.self.Term, committed)):
 		return errOtherHistory
@@ -168,7 +169,13 @@ func (o *office) claimed(name string, resumes bool) {
 
 // maySucceed reports whether the succession is to be ended. Until then the stores keep the old group's log, for another restore.
 func (o *office) maySucceed() bool {
-	return o.ledger.GetSuccession() != nil && !o.ledger.Succession.Drill && len(o.awaited(func(s *store) bool { return s.fenced })) == 0
+	succession := o.ledger.GetSuccession()
+	if succession == nil || succession.Drill || len(o.awaited(func(s *store) bool { return s.fenced })) > 0 {
+		return false
+	}
+	// The restore may have heard none, so those that this group needs anyway have their say first.
+	consents := func(s *store) bool { return s.fenced || !mayKeep(s) }
+	return o.suffice(consents) && !o.inDoubt(consents)
 }
 
 // inOffice reports whether no other history can still count on the stores. Until then they are sent nothing but claims.

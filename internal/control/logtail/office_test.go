@@ -88,7 +88,7 @@ func TestASmallGroupNeedsAllStoresButOne(t *testing.T) {
 		if o.mayClaim() || o.inOffice() {
 			t.Errorf("it goes on before it has heard store %s", name)
 		}
-		if err := o.judge(name, new(api.TailStanding), 3); err != nil {
+		if err := o.judge(name, new(api.TailStanding), 3, 0); err != nil {
 			t.Fatal(err)
 		}
 		o.claimed(name, false)
@@ -110,19 +110,22 @@ func TestRegionalStoresKeepTheLogOnlyWhileCentralOnesAreAway(t *testing.T) {
 }
 
 func TestASmallGroupDoesWithoutARegionSinceItNeverCountsOnThatAlone(t *testing.T) {
-	testDoesWithout(t, "r")
+	testDoesWithout(t, "b", "r")
 }
 
-func TestASmallGroupDoesWithoutTwoRegions(t *testing.T) { testDoesWithout(t, "other") }
+func TestASmallGroupDoesWithoutTwoRegions(t *testing.T) {
+	testDoesWithout(t, "b", "other")
+	testDoesWithout(t, "a", "other")
+}
 
-func testDoesWithout(t *testing.T, region string) {
-	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: "b"}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: region}}
+func testDoesWithout(t *testing.T, site, region string) {
+	nodes := []*api.Node{{Name: "0", Site: "a"}, {Name: "1", Site: site}, {Name: "2", Site: "c", Region: "r"}, {Name: "3", Site: "d", Region: region}}
 	o := newOffice(&api.TailPoint{Group: 1, Term: 2}, &Ledger{Required: true}, true)
 	o.list(nodes)
 	turn := func(held uint64, up, down string) {
 		for i := range up {
 			o.lost(down[i:i+1], errors.New("no answer"))
-			check(o.judge(up[i:i+1], new(api.TailStanding), 3))
+			check(o.judge(up[i:i+1], new(api.TailStanding), 3, 0))
 			o.claimed(up[i:i+1], false)
 			o.acked(up[i:i+1], &api.TailAck{Held: held})
 		}

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/tail"
@@ -41,6 +42,7 @@ type State struct {
 	At       replica.Mark
 	Ledger   *Ledger
 	Registry *registry.State
+	Spent    queue.Spent
 }
 
 func (s *State) source() source {
@@ -56,7 +58,15 @@ type Recovered struct {
 	From   string          // the store that it came from; empty for the backup
 	Poison *replica.Poison // if set, the log was taken only up to there
 	// Whole says that the state has all that anybody was told. Otherwise the grid may have gone further, and its numbers must be skipped.
-	Whole          bool
+	Whole bool
+	// Unwitnessed says that no server could tell whether other stores have joined, and that only this keeps the state from being Whole.
+	Unwitnessed bool
+	// LacksChanges says that a server has a later directory than the state, as after a change by an admin that the stores did not get.
+	LacksChanges bool
+	// Forgotten is what Options.BackupOnly has done without, if that could be read. It shows which numbers have been used.
+	Forgotten *Recovered
+	Unheard   []string // the stores that Options.BackupOnly has not waited for
+
 	Successor      *Ledger
 	DirectoryEpoch uint64 // the highest that a store knew
 }
@@ -89,17 +99,40 @@ func Recover(ctx context.Context, backup *State, o Options, replay Replay) (*Rec
 	if !unheard && len(furthest(v.heard)) == 0 && backup.Ledger.GetRequired() {
 		return nil, errors.New("no store has the log that followed this backup. If they have lost it, give --backup-only")
 	}
-	// Two stores had all that was told, so one may be lost.
-	r.Whole, r.DirectoryEpoch = lost+forgetful(v.heard) <= 1 && r.Poison == nil && r.From != "" && r.Ledger.GetRequired(), v.directory.GetEpoch()
+	v.vouch(r, lost)
+	if o.BackupOnly {
+		for _, n := range v.silent() {
+			r.Unheard = append(r.Unheard, cmp.Or(n.Name, n.Address))
+		}
+		if r.Forgotten, err = v.take(ctx, backup, replay); err == nil { // a log that cannot be read is one reason to do without it
+			v.vouch(r.Forgotten, lost+len(r.Unheard))
+		} else if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	r.DirectoryEpoch = v.directory.GetEpoch()
+	r.LacksChanges = max(r.DirectoryEpoch, v.hearsay.GetEpoch()) > r.Registry.GetDirectory().GetEpoch()
 	var floor uint64
 	if unheard { // there is nothing else to go by, and the worst that a wrong clock does is that such a store refuses the group
 		floor = uint64(max(time.Now().Unix(), 0))
 	}
 	r.Successor = r.source().successor(v.heard, floor)
 	succession := r.Successor.Succession
-	succession.Drill = v.led && !r.Whole
+	if !r.Whole {
+		succession.Drill = v.led
+		succession.date(v.heard, time.Now().UnixMilli())
+	}
 	succession.Matchmakers = api.Addresses(slices.Concat(r.Registry.GetDirectory().Servers(api.Role_ROLE_MATCHMAKER, ""), v.directory.Servers(api.Role_ROLE_MATCHMAKER, "")))
 	return r, nil
+}
+
+// vouch judges whether a state is whole, which was taken without so many stores.
+func (v *survey) vouch(r *Recovered, unheard int) {
+	// Two stores had all that was told, so one may be lost.
+	if unheard+forgetful(v.heard) <= 1 && r.Poison == nil && r.From != "" && r.Ledger.GetRequired() {
+		r.Unwitnessed = v.hearsay == nil && allRestarted(v.heard)
+		r.Whole = !r.Unwitnessed
+	}
 }
 
 // A survey asks the stores what they have.
@@ -263,7 +296,8 @@ func (v *survey) fetch(ctx context.Context, name string, replay Replay, before u
 	if in.standing = head.GetStanding(); in.standing.GetLast().Compare(v.heard[name].Last) < 0 {
 		return nil, errors.New("it has less than it had a moment ago")
 	}
-	v.heard[name] = in.standing // which is further, if the grid still runs
+	s := v.heard[name]
+	s.Leader, s.Committed, s.Last = in.standing.Leader, in.standing.Committed, in.standing.Last // which are further, if the grid still runs
 	return replay(in, in.entries, before)
 }
 

@@ -252,7 +252,7 @@ func (w *world) feed(l *leader, store *simStore) {
 		l.sessions[name] = &session{standing: store.disk.Standing()}
 	case !s.judged:
 		s.judged = true
-		if err := o.judge(name, s.standing, l.committed); err != nil {
+		if err := o.judge(name, s.standing, l.committed, 0); err != nil {
 			w.seen[err.Error()]++
 			l.group.stopped = l.group.stopped || errors.Is(err, errOtherHistory) && o.doubted && l.self.Term == l.group.term
 			lose(err)

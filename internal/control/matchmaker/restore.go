@@ -7,12 +7,16 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
 	"example.org/tess/internal/control/logtail"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -59,7 +63,7 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	}
 	first := []replica.Command{upgradeCommand(), {Tag: registry.Tag}, found.Successor.Founding()}
 	if !found.Whole {
-		if first[0].Data, err = skipLostHistory(found.Registry); err != nil {
+		if first[0].Data, err = skipLostHistory(found); err != nil {
 			return nil, nil, err
 		}
 		first = append(first, upgradeCommand())
@@ -72,7 +76,11 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	m := newMachines()
 	made := filepath.Join(string(scratch), "made")
 	cfg := m.config(made, name, address)
-	cfg.Machines[registry.Tag] = registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
+	restorer := registry.Restorer{Machine: m.registry, Dir: made, Name: name, Address: address, StoresEpoch: found.DirectoryEpoch}
+	if found.Forgotten != nil {
+		restorer.Forgotten = found.Forgotten.Registry.GetDirectory()
+	}
+	cfg.Machines[registry.Tag] = restorer
 	if _, err = replica.Restore(cfg, state, first...); err != nil {
 		return nil, nil, err
 	}
@@ -86,16 +94,23 @@ func Restore(ctx context.Context, dir, name, address string, backup io.Reader, f
 	return m.registry.State(), found, os.RemoveAll(string(scratch))
 }
 
-// skipLostHistory returns the queue's command for a state past which the grid may have gone. Only the clock can bound how far.
-func skipLostHistory(grid *registry.State) ([]byte, error) {
-	founded, err := auth.Founded(grid.GetCaCertificate())
+// skipLostHistory returns the queue's command for a state past which the grid may have gone. Where no log shows how far, only the clock can bound that.
+func skipLostHistory(found *logtail.Recovered) ([]byte, error) {
+	founded, err := auth.Founded(found.Registry.GetCaCertificate())
 	if err != nil {
 		return nil, fmt.Errorf("the backup describes no grid: %w", err)
 	}
 	if now := time.Now(); !now.After(founded) {
 		return nil, fmt.Errorf("this machine's clock says %s, which is before the grid was made; a restore that lacks a store's log needs a right clock", now.Format(time.DateTime))
 	}
-	return queue.EncodeRestored(founded)
+	// Any seed may have been given under a key that the state knows, even under that of a task which has yet to start.
+	lost := queue.Spent{Seeds: &api.Seeds{Key: rand.Uint64()}}
+	if f := found.Forgotten; f != nil {
+		if lost.Versions = f.Spent.Versions; f.Whole {
+			lost.Seeds = cmp.Or(f.Spent.Seeds, lost.Seeds)
+		}
+	}
+	return queue.EncodeRestored(founded, lost)
 }
 
 // A scratch is the folder in which a restore builds states.
@@ -112,6 +127,7 @@ func (s scratch) replay(state io.Reader, entries iter.Seq2[[]*replica.Entry, err
 	m := newMachines()
 	cfg := m.config(string(s), "", "")
 	cfg.Before = before
-	at, err := replica.Replay(cfg, state, entries, out)
-	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State()}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
+	var spent queue.Spent
+	at, err := replica.Replay(cfg, state, entries, out, func(r pebble.Reader) (err error) { spent, err = queue.SpentIn(r); return err })
+	return &logtail.State{File: out.Name(), At: at, Ledger: m.tail.Ledger(), Registry: m.registry.State(), Spent: spent}, errors.Join(err, out.Close(), os.RemoveAll(cfg.Dir))
 }

@@ -4408,6 +4408,8 @@ type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"`                    // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
 	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
+	Seeds         *api.Seeds             `protobuf:"bytes,3,opt,name=seeds,proto3" json:"seeds,omitempty"`                           // the next that a task is to get
+	Versions      uint64                 `protobuf:"varint,4,opt,name=versions,proto3" json:"versions,omitempty"`                    // the highest of a dataset that the lost history is known to have given
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4452,6 +4454,20 @@ func (x *Restored) GetThorough() bool {
 func (x *Restored) GetFoundedMs() int64 {
 	if x != nil {
 		return x.FoundedMs
+	}
+	return 0
+}
+
+func (x *Restored) GetSeeds() *api.Seeds {
+	if x != nil {
+		return x.Seeds
+	}
+	return nil
+}
+
+func (x *Restored) GetVersions() uint64 {
+	if x != nil {
+		return x.Versions
 	}
 	return 0
 }
@@ -5581,11 +5597,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"namesHolds\x12\x1b\n" +
 	"\tdue_holds\x18o \x03(\x04R\bdueHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"E\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"\x87\x01\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
 	"\n" +
-	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\"\x86\x01\n" +
+	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\x12$\n" +
+	"\x05seeds\x18\x03 \x01(\v2\x0e.tess.v1.SeedsR\x05seeds\x12\x1a\n" +
+	"\bversions\x18\x04 \x01(\x04R\bversions\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
 	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
@@ -5822,17 +5840,18 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	76, // 80: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
 	37, // 81: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
 	66, // 82: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	46, // 83: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	74, // 84: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	48, // 85: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	74, // 86: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	53, // 87: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	70, // 88: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
-	89, // [89:89] is the sub-list for method output_type
-	89, // [89:89] is the sub-list for method input_type
-	89, // [89:89] is the sub-list for extension type_name
-	89, // [89:89] is the sub-list for extension extendee
-	0,  // [0:89] is the sub-list for field type_name
+	70, // 83: tess.queue.v1.Restored.seeds:type_name -> tess.v1.Seeds
+	46, // 84: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	74, // 85: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	48, // 86: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	74, // 87: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	53, // 88: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	70, // 89: tess.queue.v1.Counters.seeds:type_name -> tess.v1.Seeds
+	90, // [90:90] is the sub-list for method output_type
+	90, // [90:90] is the sub-list for method input_type
+	90, // [90:90] is the sub-list for extension type_name
+	90, // [90:90] is the sub-list for extension extendee
+	0,  // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

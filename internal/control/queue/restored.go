@@ -1,11 +1,14 @@
 package queue
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -59,14 +62,14 @@ func (s *step) jump(c *Restored) (j jump) {
 // remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	jump := s.jump(c)
-	s.counters.Seeds = nil // the lost history may have given out any under that key
+	s.counters.Seeds = c.GetSeeds()
 	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
 	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
 	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
 	files, versions := catalog.Used(&s.Txn)
 	catalog.SkipIDs(&s.Txn, jump.from(files, 1_000_000)-files)
 	if c.GetThorough() {
-		catalog.SkipVersions(&s.Txn, uint32(jump.fromVersion(versions)-versions))
+		catalog.SkipVersions(&s.Txn, uint32(jump.fromVersion(max(versions, c.GetVersions()))-versions))
 		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
@@ -130,7 +133,22 @@ func (s *step) forgetUnused(id uint64) {
 	s.charge(s.user(r.GetUser()), -r.GetSize())
 }
 
+// Spent is how far a history has got with the numbers that no clock bounds.
+type Spent struct {
+	Seeds    *api.Seeds // the next; nil if it has given none, or they are unknown
+	Versions uint64
+}
+
+// SpentIn reads a state.
+func SpentIn(r pebble.Reader) (Spent, error) {
+	c := &Counters{}
+	_, err := record.Get(r, countersKey(), c)
+	versions, failure := catalog.HighestVersion(r)
+	return Spent{Seeds: c.GetSeeds(), Versions: uint64(versions)}, errors.Join(err, failure)
+}
+
 // EncodeRestored marshals the command that must be the first after a restore that may have left out some of the history.
-func EncodeRestored(founded time.Time) ([]byte, error) {
-	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli()}}})
+// Only the restore applies it: the others get the state that it leaves.
+func EncodeRestored(founded time.Time, lost Spent) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli(), Seeds: lost.Seeds, Versions: lost.Versions}}})
 }

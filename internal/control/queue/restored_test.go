@@ -109,6 +109,25 @@ func TestASecondRestoreSkipsABurstOfVersionsThatItsBackupShows(t *testing.T) {
 	}
 }
 
+func TestASecondRestoreSkipsABurstOfVersionsThatOnlyTheStoresLogShows(t *testing.T) {
+	var lost Spent
+	for turn := range time.Duration(2) {
+		m := newMember(t)
+		founded := m.now.Add(-365 * 24 * time.Hour)
+		m.now = m.now.Add(turn * time.Minute)
+		m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli(), Versions: lost.Versions}}})
+		floor, err := catalog.VersionFloor(m.db)
+		if m.check(err); uint64(floor) < lost.Versions {
+			t.Errorf("version %d was given, and the restore goes on from %d", lost.Versions, floor)
+		}
+		tx := &record.Txn{Batch: m.db.NewIndexedBatch()}
+		catalog.SkipVersions(tx, 5000)
+		m.check(tx.Batch.Commit(nil))
+		lost, err = SpentIn(m.db)
+		m.check(err)
+	}
+}
+
 func TestABackupWhoseTimeIsBehindSendsNoVersionBack(t *testing.T) {
 	var last uint32
 	for turn, behind := range []time.Duration{2 * time.Hour, 0} {

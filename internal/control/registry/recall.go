@@ -26,22 +26,26 @@ func (s *State) recall(lost *api.Directory, members []replica.Member) {
 	if lost.GetEpoch() <= s.Lost.GetAfterEpoch() || lost.GetEpoch() >= s.Lost.GetBeforeEpoch() || !hmac.Equal(lost.GetDenialsMac(), s.denialsMAC(lost)) {
 		return
 	}
-	d := s.Directory
 	s.Lost.AfterEpoch = lost.Epoch
-	for _, id := range lost.Revoked {
-		if !slices.ContainsFunc(members, func(m replica.Member) bool { return s.NodeTokens[m.Name] == id }) {
-			s.revoke(id)
-		}
-	}
-	s.recallBans(lost.Banned)
-	for _, name := range lost.Robots {
-		d.Robots = with(d.Robots, name)
-	}
+	s.recallDenials(lost, members)
 	// A later key than the backup's is gone, and its number may have been given again.
 	if oldest := slices.Min(lost.KeyIds); oldest <= s.Lost.NewestKey {
 		s.retireKeysBefore(oldest)
 	} else {
 		s.Lost.KeysRetired = true // see replaceRetiredKeys
+	}
+}
+
+func (s *State) recallDenials(lost *api.Directory, members []replica.Member) {
+	d := s.Directory
+	for _, id := range lost.GetRevoked() {
+		if !slices.ContainsFunc(members, func(m replica.Member) bool { return s.NodeTokens[m.Name] == id }) {
+			s.revoke(id)
+		}
+	}
+	s.recallBans(lost.GetBanned())
+	for _, name := range lost.GetRobots() {
+		d.Robots = with(d.Robots, name)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
 )
 
 // A Restorer stands in for a Machine while a backup is restored, and is never part
@@ -15,7 +16,8 @@ import (
 type Restorer struct {
 	*Machine
 	Dir, Name, Address string
-	StoresEpoch        uint64 // of the newest directory that a store has
+	StoresEpoch        uint64         // of the newest directory that a store has
+	Forgotten          *api.Directory // the last of the history that is left out, if it is known
 }
 
 // Apply implements replica.Machine.
@@ -29,6 +31,11 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	d := next.Directory
 	next.Lost = &Lost{AfterEpoch: d.Epoch, BeforeEpoch: max(d.Epoch+1, r.StoresEpoch+1, uint64(now.UnixMilli())), NewestKey: d.KeyIds[0], AdminToken: newTokenID()}
 	d.Epoch = next.Lost.BeforeEpoch
+	var matchmakers []replica.Member
+	for _, n := range d.Servers(api.Role_ROLE_MATCHMAKER, "") {
+		matchmakers = append(matchmakers, replica.Member{Name: n.Name})
+	}
+	next.recallDenials(r.Forgotten, matchmakers)
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
 		return nil, err
 	}

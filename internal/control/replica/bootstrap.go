@@ -46,8 +46,8 @@ func found(cfg Config, backup io.Reader, cmds []Command) (results []any, err err
 }
 
 // Replay writes a backup of what a state becomes by the entries that follow it, which come in runs, and leaves cfg's machines at that state.
-// It returns the last entry's position. cfg.Dir must be empty, and is of no use afterwards.
-func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], backup io.Writer) (at Mark, err error) {
+// It shows that state to each of looks, and returns the last entry's position. cfg.Dir must be empty, and is of no use afterwards.
+func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], backup io.Writer, looks ...func(pebble.Reader) error) (at Mark, err error) {
 	err = offline(cfg, func(d *disk.Disk) error {
 		applied, err := d.Stage(state)
 		if err != nil {
@@ -67,6 +67,11 @@ func Replay(cfg Config, state io.Reader, entries iter.Seq2[[]*Entry, error], bac
 		at = Mark{Group: applied.Membership.GetGroup(), Term: applied.Position.Term, Index: applied.Position.Index}
 		s := d.Snapshot()
 		defer s.Close()
+		for _, look := range looks {
+			if err := look(s); err != nil {
+				return err
+			}
+		}
 		return disk.Export(s, backup)
 	})
 	return at, err

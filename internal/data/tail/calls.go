@@ -17,6 +17,7 @@ type calls struct{ open sync.Map }
 type call struct {
 	hangUp func()
 	heard  atomic.Pointer[time.Time]
+	worked time.Time
 }
 
 func (cs *calls) begin(hangUp func()) (c *call, end func()) {
@@ -27,6 +28,15 @@ func (cs *calls) begin(hangUp func()) (c *call, end func()) {
 }
 
 func (c *call) hear() { c.heard.Store(new(time.Now())) }
+
+// work takes the time of a message from a leader in office, and returns one at which that leader was alive, if that is news.
+// A message counts only once another has followed it, since it may have waited for this store to wake.
+func (c *call) work(now time.Time) (alive time.Time) {
+	if now.Sub(c.worked) >= SettleTime/4 {
+		alive, c.worked = c.worked, now
+	}
+	return alive
+}
 
 func (cs *calls) list() (all []*call) {
 	for key := range cs.open.Range {

@@ -34,6 +34,10 @@ type Disk struct {
 	stateSize int64
 	segments  []segment // oldest first
 	current   vfs.File  // the last of them, if this run has made it
+
+	bookmark vfs.File
+	reached  *api.TailPoint // the last entry, or a later one that damage has taken
+	ledMs    int64
 }
 
 type segment struct {
@@ -48,7 +52,7 @@ func (s *segment) note(m *api.TailAppend) {
 	}
 }
 
-// Open reads a folder, which need not exist. What is damaged counts as never written, as on an old disk.
+// Open reads a folder, which need not exist. What is damaged counts as never written, as on an old disk, and Standing says so.
 func Open(files vfs.FS, dir string) (*Disk, error) {
 	d := &Disk{fs: files, dir: dir, chain: new(Chain)}
 	if err := errors.Join(files.MkdirAll(dir, 0o700), d.sync(files.PathDir(dir)), d.sync(dir)); err != nil {
@@ -75,9 +79,16 @@ func Open(files vfs.FS, dir string) (*Disk, error) {
 			continue
 		}
 		s.size, err = d.load(name, func(r io.Reader) error {
-			return eachRecord(r, func(m *api.TailAppend) bool { d.chain.take(m); s.note(m); return true })
+			err := eachRecord(r, func(m *api.TailAppend) bool { d.chain.take(m); s.note(m); return true })
+			if last := d.chain.Standing().Last; err != nil && !errors.Is(err, errCutOff) && last != nil {
+				d.reach(last.At(last.Term, last.Index+1)) // at least, whatever a power cut has left of the bookmark
+			}
+			return err
 		})
 		d.segments = append(d.segments, s)
+	}
+	if slices.Contains(names, bookmarkFile) {
+		_, _ = d.load(bookmarkFile, d.readBookmark) // as after a power cut
 	}
 	return d, err
 }
@@ -109,8 +120,12 @@ func (d *Disk) sync(dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// Close releases the open segment.
+// Close releases the open files.
 func (d *Disk) Close() {
+	if d.bookmark != nil {
+		d.bookmark.Close()
+		d.bookmark = nil
+	}
 	if d.current != nil {
 		d.current.Close() // all that counts has been synced
 		d.current = nil
@@ -120,7 +135,8 @@ func (d *Disk) Close() {
 // Standing describes what is held.
 func (d *Disk) Standing() *api.TailStanding {
 	s := d.chain.Standing()
-	s.Damaged = s.Base == nil && (d.stateSize > 0 || slices.ContainsFunc(d.segments, func(s segment) bool { return s.top != nil }))
+	s.LedMs = d.ledMs
+	s.Damaged = d.forgot() || s.Base == nil && (d.stateSize > 0 || slices.ContainsFunc(d.segments, func(s segment) bool { return s.top != nil }))
 	return s
 }
 
@@ -157,7 +173,7 @@ func (d *Disk) Append(messages ...*api.TailAppend) (*api.TailAck, error) {
 	var records []byte
 	var refusal error
 	var written segment
-	ack := new(api.TailAck)
+	ack, forgot := new(api.TailAck), d.forgot()
 	for _, m := range messages {
 		changed, err := d.chain.Append(m)
 		if refusal = err; err != nil {
@@ -174,6 +190,10 @@ func (d *Disk) Append(messages ...*api.TailAppend) (*api.TailAck, error) {
 	if len(records) > 0 {
 		if err := d.write(records, written.top); err != nil {
 			return nil, err
+		}
+		if !forgot || !d.forgot() { // a leader may also take entries back
+			d.reached = d.chain.Standing().Last
+			d.writeBookmark()
 		}
 	}
 	ack.WantsState = d.entriesSize() > d.entriesLimit()

@@ -122,6 +122,7 @@ func TestDamageIsFoundAndALeaderMendsIt(t *testing.T) {
 			}
 		}
 		paths, _ := f.files()
+		paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Base(path) == bookmarkFile }) // which has none of the log
 		path := paths[r.IntN(len(paths))]
 		content, err := os.ReadFile(path)
 		f.check(err)

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 
@@ -17,7 +18,11 @@ const (
 	MaxMessage = 16 << 20
 )
 
-var errDamaged = errors.New("the log's tail is damaged or cut short")
+var (
+	errDamaged = errors.New("the log's tail is damaged or cut short")
+	// errCutOff is what a crash or a failed write leaves too.
+	errCutOff = fmt.Errorf("%w: a record is unfinished", errDamaged)
+)
 
 func appendRecord(to []byte, m proto.Message) ([]byte, error) {
 	start := len(to)
@@ -42,19 +47,30 @@ func eachRecord[T any, M interface {
 		if _, err := io.ReadFull(in, head[:]); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
-			return errors.Join(errDamaged, err)
+			return unreadable(err)
 		}
 		size := binary.BigEndian.Uint32(head[:])
-		if size == 0 || size > MaxMessage {
+		if size == 0 {
+			return errCutOff
+		} else if size > MaxMessage {
 			return errDamaged
 		}
 		body, m := make([]byte, size), M(new(T))
-		_, err := io.ReadFull(in, body)
-		if err != nil || crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(head[4:]) || proto.Unmarshal(body, m) != nil {
-			return errors.Join(errDamaged, err)
+		if _, err := io.ReadFull(in, body); err != nil {
+			return unreadable(err)
+		}
+		if crc32.ChecksumIEEE(body) != binary.BigEndian.Uint32(head[4:]) || proto.Unmarshal(body, m) != nil {
+			return errDamaged
 		}
 		if !visit(m) {
 			return nil
 		}
 	}
+}
+
+func unreadable(err error) error {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errCutOff
+	}
+	return errors.Join(errDamaged, err)
 }

@@ -38,6 +38,7 @@ type Server struct {
 	headroom  atomic.Int64
 	damagedAt atomic.Pointer[time.Time]
 	calls     calls
+	led       atomic.Bool // this process has heard a leader in office
 }
 
 // Mount adds the service to a store, which must also call Run.
@@ -100,7 +101,7 @@ func (s *Server) Look(ctx context.Context, req *api.TailRequest) (standing *api.
 	led := req.GetSettle() && s.calls.settle(ctx)
 	err = s.use(ctx, func(d *Disk) error {
 		standing = s.describe(d.Standing())
-		standing.Led = led
+		standing.Led, standing.NowMs, standing.Restarted = led, time.Now().UnixMilli(), !s.led.Load()
 		return nil
 	})
 	return standing, err
@@ -169,6 +170,12 @@ func (s *Server) Follow(ctx context.Context, stream *connect.BidiStream[api.Tail
 			}
 			if ack, err = d.Append(batch...); err != nil {
 				return err
+			}
+			if batch[len(batch)-1].Committed != nil {
+				s.led.Store(true)
+				if alive := call.work(*call.heard.Load()); !alive.IsZero() {
+					d.Led(alive.UnixMilli())
+				}
 			}
 			disk, err := s.files.GetDiskUsage(s.dir)
 			d.Weigh(ack, int64(disk.AvailBytes), int64(disk.TotalBytes))

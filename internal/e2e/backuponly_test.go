@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/node"
+)
+
+// The grid's first task with seeds is still waiting at the backup, so it starts in both histories.
+func TestNoSeedIsGivenAgainAfterGoingBackToABackup(t *testing.T) {
+	t.Parallel()
+	g, gate := gated(t)
+	source := startWaiting(t, g, gate, "source")
+	first := g.Run("submit", "--input-task", source, "--glob", "stdout", "--", "echo", "{input}", "{seed}")
+	g.Run("admin", "backup", "b")
+	g.Write(gate, "source", nil)
+	var given []string
+	produce := func() {
+		g.Run("wait", first)
+		task := g.Run("submit", "--slices", "3", "--wait", "--", "sh", "-c", ": {slice}; echo {seed}")
+		for seed := range strings.FieldsSeq(g.Run("logs", "--stdout", task+".0")) {
+			if slices.Contains(given, seed) {
+				t.Errorf("task %s has the seed %s of an earlier one", task, seed)
+			}
+			given = append(given, seed)
+		}
+	}
+	produce()
+	restoreFrom(t, g, "b", "--backup-only")
+	produce()
+	wipe(t, g, named(g, "matchmaker")...)
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	g.Run(restoreInto(g, "b", "--backup-only")...)
+	startNodes(t, g, slices.Concat(named(g, "matchmaker"), named(g, "store"))...)
+	if produce(); len(given) != 9 {
+		t.Errorf("the seeds are %v", given)
+	}
+}
+
+func TestGoingBackToABackupKeepsTheLaterVersionsUnusedAndTheLaterBans(t *testing.T) {
+	t.Parallel()
+	g := gridtest.PrepareCentre(t, 3, 3)
+	startAll(t, g)
+	awaitHealthy(g)
+	g.Run("admin", "backup", "b")
+	upload := func(i int) int {
+		g.Write(g.Work, "f", fmt.Append(nil, i))
+		return must(strconv.Atoi(strings.TrimPrefix(g.Run("dataset", "upload", "d", "f"), "d@")))
+	}
+	restoreFrom(t, g, "b", "--backup-only")
+	used := upload(0)
+	g.Run("admin", "ban", "bob")
+	members := named(g, "matchmaker")
+	wipe(t, g, members...)
+	g.Run(restoreInto(g, "b", "--backup-only")...)
+	if banned := node.SavedDirectory(g.Process(members[0]).Dir).GetBanned(); !slices.Contains(banned, "bob") {
+		t.Errorf("before any server has reported, the banned are %v", banned)
+	}
+	startNodes(t, g, members...)
+	// The clock alone moves the versions by one a second, which a script outruns.
+	if next := upload(1); next < used+1000 {
+		t.Errorf("version %d follows %d, so the restore did not count from that", next, used)
+	}
+}
