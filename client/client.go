@@ -129,7 +129,7 @@ func (c *Client) client(token string, patience time.Duration) *Client {
 	c.Outputs = api.NewOutputsClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), connect.UnaryInterceptorFunc(c.notingUnkept))
+	fenced := connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option)), heeding(api.NewOutputsClient(web, url)), connect.UnaryInterceptorFunc(c.notingUnkept))
 	c.Admin, c.Releases = api.NewAdminClient(web, url, fenced, option), api.NewReleasesClient(web, url, fenced, option)
 	return c
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"connectrpc.com/connect"
+
 	"example.org/tess/api"
 )
 
@@ -57,5 +59,29 @@ func TestAnOldLeaderIsAskedForNothingThatItWouldIgnore(t *testing.T) {
 	}
 	if _, err := c.AddProduction(ctx, "d", Production{Tasks: []uint64{1, 2}}); !errors.Is(err, errOldLeader) {
 		t.Errorf("a dataset of two tasks: %v", err)
+	}
+}
+
+// refusingGrid answers the call that only a leader of release 0.7 knows.
+type refusingGrid struct {
+	api.OutputsClient
+	code connect.Code
+}
+
+func (g refusingGrid) ListDestinations(context.Context, *api.ListDestinationsRequest) (*api.ListDestinationsResponse, error) {
+	return nil, connect.NewError(g.code, nil)
+}
+
+func TestNewKeysOfTheLayoutGoToALeaderWithNoStoresButNotToAnOldOne(t *testing.T) {
+	send := func(context.Context, connect.AnyRequest) (connect.AnyResponse, error) {
+		return connect.NewResponse(new(api.ApplyResponse)), nil
+	}
+	for _, code := range []connect.Code{connect.CodeUnimplemented, connect.CodeUnavailable} {
+		for i, settings := range []*api.Settings{{LeaseS: 9}, {KeepOutputsS: 2}, {Copies: 3}} {
+			_, err := heeding(refusingGrid{code: code})(send)(t.Context(), connect.NewRequest(&api.ApplyRequest{Layout: &api.Layout{Settings: settings}}))
+			if (err != nil) != (i > 0 && code == connect.CodeUnimplemented) {
+				t.Errorf("%v, where the probe is %v: %v", settings, code, err)
+			}
+		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/results"
 	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/novelty"
 )
 
 // States of tasks and jobs. A task whose jobs have all committed, but for those that it may skip, is Done.
@@ -72,7 +73,7 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	local, err := gather(s.Send, s.Image)
 	if err == nil {
-		err = c.checkHeeded(ctx, taskNovelties(s.Spec))
+		err = c.checkHeeded(ctx, s.Spec)
 	}
 	if err != nil {
 		return nil, err
@@ -83,7 +84,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	if p := spec.GetProgram(); p != nil && !p.StreamsUnasked() {
 		p.SetStreaming(p.Streaming())
 	}
-	if (wantsGPUs(spec) || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
+	if (novelty.WantsGPUs(spec) || spec.GetProgram().NeedsNights()) && !slices.Contains(spec.GetNeeds().GetTags(), api.NightsTag) {
 		// A leader of release 0.6 would give the task to a pilot that does not know the option.
 		spec.Needs = cmp.Or(spec.GetNeeds(), &api.Needs{})
 		spec.Needs.Tags = append(spec.Needs.Tags, api.NightsTag)
@@ -134,7 +135,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, error) {
 	local, err := gather(s.Send, s.Image)
 	if err == nil {
-		err = c.checkHeeded(ctx, taskNovelties(s.Spec))
+		err = c.checkHeeded(ctx, s.Spec)
 	}
 	if err != nil {
 		return nil, err
@@ -168,7 +169,7 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
 	if err == nil {
-		err = c.checkHeeded(ctx, taskNovelties(&api.TaskSpec{Keeping: req.GetKeeping(), Needs: req.GetNeeds()}))
+		err = c.checkHeeded(ctx, req)
 	}
 	if err != nil {
 		return nil, err
@@ -245,7 +246,7 @@ func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []
 // For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
 // A file with no Name replaces what was sent from its path, or else the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
-	if err := c.checkHeeded(ctx, taskNovelties(&api.TaskSpec{Needs: req.GetNeeds()})); err != nil {
+	if err := c.checkHeeded(ctx, req); err != nil {
 		return nil, err
 	}
 	req = proto.CloneOf(req)

@@ -79,9 +79,9 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	peers.mount(log)
 
-	forward := newForwarder(n, log, m.registry)
-	defer forward.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log, m.queue)
+	forward := newForwarder(n, log, m.registry, members.Known)
+	defer forward.transport.CloseIdleConnections()
 	tail := logtail.New(logtail.Config{Node: n, Log: log, Machine: m.tail, Registry: m.registry, Upgrade: upgrade(log, m.queue, members.Known)})
 	defer tail.Close()
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {

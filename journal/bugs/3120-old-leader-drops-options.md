@@ -1,0 +1,13 @@
+# A leader of 0.6 accepted a delivery that was never made
+
+**Found by** an independent model tester of upgrades.
+
+**How it showed.** A program sent a protobuf request for delivery to an upgraded matchmaker, which passed it to a leader of 0.6. `wait` exited 0, and the destination stayed empty.
+
+**Cause.** Only the Go client checked for such a leader.
+
+**Fix.** Until every member is known to be of 0.7, a matchmaker reads the requests that it passes on, and refuses those that the client would. Both use one list, in package `novelty`. A program that calls a matchmaker of 0.6 directly meets no newer code, so nothing can help it.
+
+**Test.** `TestAnOldLeaderIsPassedNothingThatItWouldIgnore`.
+
+**Cost.** During an upgrade from 0.6, a follower decodes submissions. Not measured.
