@@ -114,7 +114,7 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 		changed = s.moveAll(t, waiting, held)
 		if changed > 0 || t.progress.GetHold() != "" {
 			stillBlocked = max(stillBlocked, t.progress.awaiting())
-			t.progress.Hold, t.progress.Trusted = "", true
+			t.progress.Hold, t.progress.Trusted = "", t.progress.GetTrusted() || !c.GetWary()
 			s.restartWait(t)
 			s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
 		}
@@ -148,9 +148,9 @@ func (s *step) holdAll(t *task, reason string) uint32 {
 }
 
 func (s *step) moveAll(t *task, to phase, from ...phase) (moved uint32) {
-	for job, st := range t.states {
+	for job, st := range t.states.all() {
 		if slices.Contains(from, st.phase()) {
-			s.move(t, uint32(job), to)
+			s.move(t, job, to)
 			moved++
 		}
 	}

@@ -30,6 +30,7 @@ func (q *Queue) Needed() uint32 {
 func (c *Command) past07() bool {
 	return slices.ContainsFunc(c.GetBatch().GetOps(), func(op *Op) bool { return op.GetAdopt().GetBegun() }) ||
 		slices.ContainsFunc(c.GetDelivered().GetAdvances(), func(a *Advance) bool { return a.GetRemoved() > 0 || a.GetFound() > 0 }) ||
+		c.GetControl().GetWary() ||
 		c.GetVersion() == formatPast07
 }
 

@@ -31,12 +31,12 @@ type jobHold struct {
 
 // heldByHand lists the jobs of a task for which HeldByHand is true.
 func (s *step) heldByHand(t *task) (holds []jobHold) {
-	for job, st := range t.states {
+	for job, st := range t.states.all() {
 		if !st.mayBeHeldByHand() {
 			continue
 		}
-		if reason := s.history(t, uint32(job)).GetReason(); ByHand(reason) {
-			holds = append(holds, jobHold{uint32(job), reason})
+		if reason := s.history(t, job).GetReason(); ByHand(reason) {
+			holds = append(holds, jobHold{job, reason})
 		}
 	}
 	return holds
@@ -46,7 +46,7 @@ func (s *step) heldByHand(t *task) (holds []jobHold) {
 func (s *step) liftHolds(t *task) (stillBlocked uint32) {
 	for _, h := range s.heldByHand(t) {
 		s.noteHold(t, h.job, "")
-		if t.states[h.job].phase() == blocked {
+		if t.states.of(h.job).phase() == blocked {
 			stillBlocked++
 		}
 	}
@@ -60,14 +60,14 @@ func (s *step) noteHold(t *task, job uint32, reason string) bool {
 		return false
 	}
 	h.Reason = reason
-	s.store(t, job, h, t.states[job].phase())
+	s.store(t, job, h, t.states.of(job).phase())
 	return true
 }
 
 // holdNew holds a job that has never run and that the feed has not offered.
 func (s *step) holdNew(t *task, job uint32, reason string) {
 	to := held
-	if t.states[job].phase() == blocked {
+	if t.states.of(job).phase() == blocked {
 		to = blocked
 	}
 	s.store(t, job, &History{Reason: reason}, to)

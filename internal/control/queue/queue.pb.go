@@ -3558,6 +3558,7 @@ type Control struct {
 	SettlesRules  bool                   `protobuf:"varint,80,opt,name=settles_rules,json=settlesRules,proto3" json:"settles_rules,omitempty"` // a release of a task that is held with UnknownRules gives it today's rules
 	Lasting       bool                   `protobuf:"varint,81,opt,name=lasting,proto3" json:"lasting,omitempty"`                               // a hold outlasts a job's wait and the grid's own holds, until a release; a removal keeps the keys of earlier actions
 	LeavesMark    bool                   `protobuf:"varint,82,opt,name=leaves_mark,json=leavesMark,proto3" json:"leaves_mark,omitempty"`       // a removal notes that the task and its retries once existed
+	Wary          bool                   `protobuf:"varint,83,opt,name=wary,proto3" json:"wary,omitempty"`                                     // a release does not turn off the hold for jobs that fail alike, which comes only once anyway
 	Priority      int32                  `protobuf:"zigzag32,110,opt,name=priority,proto3" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3652,6 +3653,13 @@ func (x *Control) GetLasting() bool {
 func (x *Control) GetLeavesMark() bool {
 	if x != nil {
 		return x.LeavesMark
+	}
+	return false
+}
+
+func (x *Control) GetWary() bool {
+	if x != nil {
+		return x.Wary
 	}
 	return false
 }
@@ -5521,7 +5529,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xa7\x03\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xbb\x03\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -5532,7 +5540,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\x12\x18\n" +
 	"\alasting\x18Q \x01(\bR\alasting\x12\x1f\n" +
 	"\vleaves_mark\x18R \x01(\bR\n" +
-	"leavesMark\x12\x1a\n" +
+	"leavesMark\x12\x12\n" +
+	"\x04wary\x18S \x01(\bR\x04wary\x12\x1a\n" +
 	"\bpriority\x18n \x01(\x11R\bpriority\"\x82\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +

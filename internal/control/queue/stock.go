@@ -234,7 +234,7 @@ func (s stocking) record(t *task, h *History, run *Run, r *api.Report) {
 // noteHistory marks a job as having one, whatever its phase and its task's.
 func (s stocking) noteHistory(t *task, job uint32) {
 	if s.open[t.ID] != nil {
-		t.states[job] |= hasHistory
+		t.states.set(job, t.states.of(job)|hasHistory)
 		t.markDirty(job)
 		s.touch(t)
 		return

@@ -233,10 +233,11 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 func (s *step) arrange(t *task, seal *Seal) {
 	for job := range min(uint32(len(seal.GetAbsent()))*8, t.Jobs) {
 		if Bits(seal.GetAbsent()).has(job) {
-			t.states[job] = state(absent)
+			t.states.set(job, state(absent))
 			t.markDirty(job)
 		}
 	}
+	t.dropAbsent()
 	for job := range uint32(len(seal.GetBlocked())) * 8 {
 		if Bits(seal.GetBlocked()).has(job) {
 			s.move(t, job, blocked)
@@ -278,14 +279,14 @@ func (s *step) takeOver(t *task, seal *Seal, jobs []openJob) {
 		}
 		if Bits(seal.GetHeld()).has(old.job) {
 			t.progress.Hold = cmp.Or(t.progress.GetHold(), hold)
-			switch waits := t.states[old.job].phase() == waiting; {
+			switch waits := t.states.of(old.job).phase() == waiting; {
 			case hold != "" && waits:
 				s.move(t, old.job, held)
 			case hold == "" && (waits || seal.GetKeepsJobHolds()):
 				s.holdNew(t, old.job, s.history(old.task, old.job).GetReason())
 			}
 		}
-		if at := old.task.states[old.job].phase(); at == waiting || at == running {
+		if at := old.task.states.of(old.job).phase(); at == waiting || at == running {
 			s.controlJob(old.task, old.job, at, cancel)
 		} else { // a task of millions is cancelled without a record for each job
 			s.move(old.task, old.job, cancelled)

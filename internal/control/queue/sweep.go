@@ -65,24 +65,24 @@ func (s *step) expire(t *task, c *Sweep) {
 	if !c.GetTimesHolds() && len(p.GetAwaits()) > 0 && s.age-p.GetSinceAge() >= maxWaitMs && s.stranded(t) {
 		s.moveAll(t, failed, blocked)
 	}
-	for job, st := range t.states {
+	for job, st := range t.states.all() {
 		if st.phase() != waiting && st.phase() != held {
 			continue
 		}
 		since := p.GetSinceAge()
 		var h *History
 		if st&hasHistory != 0 {
-			h = s.history(t, uint32(job))
+			h = s.history(t, job)
 			since = max(since, h.GetSinceAge())
 		}
 		if s.age-since < maxWaitMs {
 			oldest = min(oldest, since)
 			continue
 		}
-		s.move(t, uint32(job), failed)
+		s.move(t, job, failed)
 		if h != nil {
 			h.Reason, h.Pieces, h.Home = waitedTooLong, nil, ""
-			s.Put(jobsKey(t.ID).U32(uint32(job)), h)
+			s.Put(jobsKey(t.ID).U32(job), h)
 		}
 	}
 	if p.GetFailed() > failedBefore {

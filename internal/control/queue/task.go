@@ -40,7 +40,7 @@ type task struct {
 	*Task
 	owner    *spender
 	progress *Progress
-	states   []state
+	states   jobStates
 	live     map[uint32]liveJob // of exactly the running jobs
 	sources  []uint64
 	uploads  []string // that it reads as datasets
@@ -62,7 +62,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Checkpoints: spec.GetProgram().GetCheckpoint() != "", SaveEveryS: spec.GetProgram().GetSaveEveryS(), Priority: int(p.GetPriority()),
 			Preview: spec.GetProgram().GetPreview(),
 		},
-		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
+		owner: q.user(info.GetUser()), progress: p, states: jobStates{{states: make([]state, info.GetSpan())}},
 		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(),
 	}
 	if groups := info.GetGroups(); len(groups) > 0 {
@@ -90,10 +90,10 @@ func (p *Progress) counter(of phase) *uint32 {
 // find returns an open task and the phase of one of its jobs, which is absent if either is unknown.
 func (q *Queue) find(id uint64, job uint32) (*task, phase) {
 	t := q.open[id]
-	if t == nil || int(job) >= len(t.states) {
+	if t == nil {
 		return t, absent
 	}
-	return t, t.states[job].phase()
+	return t, t.states.of(job).phase()
 }
 
 func (s *step) touch(t *task) {
@@ -105,14 +105,14 @@ func (s *step) touch(t *task) {
 
 // move is the only place where an open job's phase changes. The job must not have ended.
 func (s *step) move(t *task, job uint32, to phase) {
-	from := t.states[job].phase()
+	from := t.states.of(job).phase()
 	*t.progress.counter(from)--
 	*t.progress.counter(to)++
-	if to.ended() && t.states[job]&inPieces != 0 { // it ends with its whole task, which writes no other record
+	if to.ended() && t.states.of(job)&inPieces != 0 { // it ends with its whole task, which writes no other record
 		h := s.history(t, job)
 		s.forgetPieces(t, job, h)
 		s.Put(jobsKey(t.ID).U32(job), h)
-		t.states[job] &^= inPieces
+		t.states.set(job, t.states.of(job)&^inPieces)
 	}
 	if to.ended() {
 		t.owner.unended--
@@ -121,7 +121,7 @@ func (s *step) move(t *task, job uint32, to phase) {
 	if from == running && to != running {
 		delete(t.live, job)
 	}
-	t.states[job] = t.states[job]&flags | state(to)
+	t.states.set(job, t.states.of(job)&flags|state(to))
 	t.markDirty(job)
 	s.touch(t)
 }
@@ -140,7 +140,7 @@ func (s *step) history(t *task, job uint32) *History {
 		return h
 	}
 	h := &History{}
-	if t.states[job]&hasHistory != 0 {
+	if t.states.of(job)&hasHistory != 0 {
 		s.Get(jobsKey(t.ID).U32(job), h)
 	}
 	return h
@@ -148,7 +148,7 @@ func (s *step) history(t *task, job uint32) *History {
 
 // settle stores a job's record, moves it to a phase other than running, and tells the feed.
 func (s *step) settle(t *task, job uint32, h *History, to phase) {
-	waited := t.states[job].phase() == waiting || t.states[job]&inPieces != 0
+	waited := t.states.of(job).phase() == waiting || t.states.of(job)&inPieces != 0
 	switch {
 	case s.store(t, job, h, to) == waiting:
 		s.feed.add(Change{Kind: JobWaiting, Task: t.Task, Job: job})
@@ -168,9 +168,9 @@ func (s *step) store(t *task, job uint32, h *History, to phase) phase {
 	if to.ended() {
 		s.forgetPieces(t, job, h)
 	}
-	t.states[job] = t.states[job]&^inPieces | hasHistory
+	t.states.set(job, t.states.of(job)&^inPieces|hasHistory)
 	if len(h.GetPieces()) > 0 {
-		t.states[job] |= inPieces
+		t.states.set(job, t.states.of(job)|inPieces)
 	}
 	s.move(t, job, to)
 	s.Put(jobsKey(t.ID).U32(job), h)
@@ -184,9 +184,12 @@ func (s *step) store(t *task, job uint32, h *History, to phase) phase {
 func (s *step) save(t *task) {
 	var written []byte
 	for _, page := range t.dirty {
-		states := t.states[page*statePage : min(int(page+1)*statePage, len(t.states))]
 		written = written[:0]
-		for _, st := range states {
+		states := t.states.from(page * statePage)
+		if states == nil {
+			states = absentPage
+		}
+		for _, st := range states[:min(statePage, t.Jobs-page*statePage)] {
 			written = append(written, byte(st))
 		}
 		s.Set(statesKey(t.ID).U32(page), bytes.TrimRight(written, "\x00"))

@@ -1,0 +1,13 @@
+# 3510: retries of single jobs filled the matchmakers' memory
+
+**Found by** an independent model tester of the matchmakers.
+
+**How it showed.** 24 retries of single jobs with high numbers, in a task of 10 million, took each matchmaker from 55 to 500 MiB.
+
+**Cause.** A retry keeps its jobs' numbers, and held a byte for every number below its highest.
+
+**Fix.** A retry keeps only the pages of 256 numbers in which it has a job. What is logged and stored is unchanged.
+
+**Test.** `TestARetryTakesMemoryForItsOwnJobs`.
+
+**Cost.** A search among runs for each look at a job's state; an ordinary task has one run. Making or reopening such a retry still takes time for all its numbers.
