@@ -16,8 +16,10 @@
 | Judge a user's own `reduce` | It is the way to count ranges on purpose. |
 | Shuffle ranges of under 12 events | A fixed seed was refused with one event. These are repeated instead, and only wholly constant values are refused. |
 
-It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each event several times. Both miss a mean that is mostly random noise. Counts that come only from a fixed seed, which every range repeats, may be refused. A function that cannot run in a fork, as with numba's OpenMP threads, gives `Unchecked`; one that hangs there costs each process ten seconds or more, once.
+It is a check of samples. A [second trial](4120-mean-near-zero.md) gives each event several times, and refuses a number that stays or goes with a square root. A third gives a dozen events 256 times, to numbers that are too random for the second. Even a sum of mere noise then grows 16 times, so one that grows under four times on average over 31 rounds is refused. A time taken is told by its differing between forks with the same random numbers, and is left alone.
 
-**Test.** `test_trials.py`. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.
+**Still open.** A much smeared extreme or mean of rare events passes, and so does a number that no tried range fills. No check can end the kind, since any function may be a sum on all samples but one. Refusing every number without a `reduce=` would, but it would break every program that follows the manual. Counts that come only from a fixed seed, which every range repeats, may be refused.
+
+**Test.** `test_trials.py` and `test_sums.py`, which has the expected failure. Ten sessions of `test_checks.py` counted ranges, and now do so with a `reduce` of their own.
 
 **Cost.** About six more calls of at most 0.25 s each for a trial, and at most six trials in a process; more where a number is rare or in doubt. It is not measured on a benchmark. A count of ranges needs `reduce=` or a list.

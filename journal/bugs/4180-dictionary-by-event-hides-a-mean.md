@@ -1,9 +1,13 @@
-# If a result of `tess.map` also has a dictionary of over 100 events, a mean or constant in another inner dictionary can be added up, with no warning.
+# 4180: a dictionary by event hid a mean beside it
 
-**Found by** an independent model tester of the last mends. **Open.** This is its report.
+**Found by** an independent model tester of the last mends.
 
-- Rank 2, WRONG. Caused by 5eebdb18: its parent's package refuses the mean. 0.7.0 adds it too (2390).
-- Trigger: `{"candidates": {event: pt}, "summary": {"mean": ...}}`: the mean is 264 for 29.6.
-- Cause: python/src/tess/witness.py:78 keeps the first 100 flaws by depth and name, so the harmless ones by event push out the real one; trials.py:241 then ends the trials. Try: cap flaws for each parent dictionary, or keep first those that are in `added`.
-- Runs: 3 of 3. The control passes.
-- Script: `4180-dictionary-by-event-hides-a-mean.py`. Tested on 0e2af04b.
+**How it showed.** `{"candidates": {event: pt}, "summary": {"mean": ...}}` gave a mean of 264 for 29.6, with no warning.
+
+**Cause.** A value by event is no sum, but harmless. A result kept only its first 100 flaws, so those pushed the real one out. Likewise the first law that found a flaw ended a trial, and many flaws ended all trials.
+
+**Fix.** The cap and both short cuts are gone. Flaws share their sentence, so they take about as much room as the keys that they name. Ranges that fill an untried number a second time have six trials of their own, since keys by file used up the others.
+
+**Test.** `test_sums.py`, a table of sound and unsound analyses, also side by side.
+
+**Cost.** A dictionary by event now has up to six trials in each process, each with 14 rounds of copies in place of 32. Not measured on a benchmark.

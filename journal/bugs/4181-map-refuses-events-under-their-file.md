@@ -1,9 +1,13 @@
-# Tess.map` refuses a sound dictionary by event that lies under `chunk.path`, if any other number is added.
+# 4181: a dictionary by event under its file's path was refused
 
-**Found by** an independent model tester of the last mends. **Open.** This is its report.
+**Found by** an independent model tester of the last mends.
 
-- Rank 2, sound work fails. Caused by 5eebdb18: its parent's package and 0.7.0 give the right result.
-- Trigger: `{chunk.path: {"n": len(events), "picked": {event: pt}}}`, two ranges for each file.
-- Cause: python/src/tess/witness.py:68 turns the start `result[ANY_FILE]` into `result\[.*\]`, which matches EVERY added way, such as `result['d/0.root']['n']`. By reading, 4126 returns too as soon as there is a count beside it. Try: match one quoted key, as `'[^']*'`, and not `.*`.
-- Runs: 3 of 3. The control passes.
-- Script: `4181-map-refuses-events-under-their-file.py`. Tested on 0e2af04b.
+**How it showed.** `{chunk.path: {"n": len(events), "picked": {event: pt}}}` was refused as no sum.
+
+**Cause.** The stand-in for any file became `.*` in a pattern, which matched every number that had been added.
+
+**Fix.** Results name the paths that the stand-in means, and it matches only those keys.
+
+**Test.** `test_sums.py`: "values by event under their file", and `test_a_mean_for_each_file_is_refused_only_if_a_file_is_cut`.
+
+**Cost.** Such a result holds each path once more.

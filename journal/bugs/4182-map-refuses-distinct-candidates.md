@@ -1,9 +1,13 @@
-# Tess.map` refuses a sound count or histogram of rare candidates if the function drops repeated events from them.
+# 4182: a count of rare candidates was refused if the function dropped repeated events
 
-**Found by** an independent model tester of the last mends. **Open.** This is its report.
+**Found by** an independent model tester of the last mends.
 
-- Rank 3, sound work fails. Caused by 5eebdb18: its parent's package and 0.7.0 give the right result. The journal admits "a lone count of distinct rare events"; the README does not, and it hits histograms in a full cutflow too.
-- Trigger: `np.unique(picked.event, return_index=True)` after a cut that 5 (or about 15) of 12,000 events pass.
-- Cause: python/src/tess/trials.py:66,136 excuses dropping repeats only if both halves fill the same bin. That cannot be told from 4121 by this trial, so list it.
-- Runs: 3 of 3. The control passes.
-- Script: `4182-map-refuses-distinct-candidates.py`. Tested on 0e2af04b.
+**How it showed.** `np.unique(picked.event, return_index=True)` after a cut that 5 of 12,000 events pass.
+
+**Cause.** A trial gives each event twice, and such a count then stays as it is, like a maximum. It was excused only if both halves of a range filled one bin.
+
+**Fix.** If a trial finds a flaw, it gives the copies event numbers of their own (`twins.py`). If a number then changes, and not with the size of the new numbers, the function drops repeats, and the trial starts again with such copies. So a maximum of distinct candidates is still refused.
+
+**Test.** The analyses of distinct events in `test_sums.py`.
+
+**Cost.** Up to 90 more calls in a trial that has found a flaw. A function that drops rare repeats by a column of lists is still refused.

@@ -88,6 +88,11 @@ def test_a_narrow_integer_does_not_wrap_round():
     assert adding.add(np.full(2, 200, "u1"), np.full(2, 100, "u1")).tolist() == [300, 300]
     assert adding.add(np.int32(2**31 - 1), np.int32(1)) == 2**31
     assert adding.add(np.ones(2, "i4"), np.ones(2, "i4")).dtype == "i4"
+    assert adding.add(np.uint8(200), 100) == adding.add(100, np.uint8(200)) == 300
+
+
+def test_keys_that_are_not_numbers_are_one_key():
+    assert list(adding.add({float("nan"): 1, 2.0: 1}, {np.float32("nan"): 2, 10**400: 5}).values()) == [3, 1, 5]
 
 
 @pytest.fixture
@@ -136,6 +141,12 @@ def test_other_objects_and_other_bins_of_root_are_refused(root):
     for a, b in (unlike, (sparse(1.0), sparse(2.0)), (root.THStack(), root.THStack()), [root.RVecD([1])] * 2):
         with pytest.raises(TypeError, match="cannot join result, a "):
             adding.add(a, b)
+
+
+def test_histograms_with_other_inner_edges_are_refused(root):
+    a, b = (filled(root.TH1D("h", "", 2, np.array([0, edge, 10.0])), [5]) for edge in (1, 9))
+    with pytest.raises(TypeError, match="bins differ"):
+        adding.add(a, b)
 
 
 def test_sums_that_rise_evenly_are_no_edges():

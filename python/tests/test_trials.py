@@ -1,9 +1,13 @@
 """What does not add up over ranges is found, and what does is left alone."""
 
 import collections
+import functools
+import os
 import random
 import signal
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import awkward as ak
 import numpy as np
@@ -18,8 +22,10 @@ EVENTS = ak.Array({"number": np.arange(600), "x": RNG.exponential(30, 600), "w":
 
 def flaw(fn, reduce=None, events=EVENTS, rare=frozenset()):
     work = parcel.Work(fn, reduce, None, None, True, tess.chunk.is_wanted(fn))
-    trial = trials.Trial(work, {}, events, tess.Chunk(last=len(events), file_seed=7))
-    return min(trial.flaws(min(len(events), 300), len(events), rare).values(), default="")
+    order = trials.Order(events, tess.Chunk(last=len(events), file_seed=7), min(len(events), 300), len(events), rare)
+    flaws, failure = trials.Trial(work, {}, order).outcome()
+    assert not failure
+    return min(map("".join, flaws.items()), default="")
 
 
 def smeared(events, rng):
@@ -106,15 +112,15 @@ def test_a_function_may_drop_repeated_events():
     assert flaw(lambda events: len(np.unique(events.number.to_numpy()))) == ""
 
 
-@pytest.mark.xfail(reason="2390: a mean of mere noise looks like a sum of it", raises=AssertionError, strict=True)
 def test_a_mean_of_random_numbers_near_0_is_named():
     assert flaw(lambda events, chunk: np.random.default_rng(chunk.seed).normal(0, 1, len(events)).mean())
 
 
 def test_a_trial_does_not_wait_long_for_a_lost_thread():
-    trial = trials.Trial(parcel.Work(lambda _: signal.pause(), None, None, None, True), {}, EVENTS, tess.Chunk())
+    work = parcel.Work(lambda _: signal.pause(), None, None, None, True)
+    trial = trials.Trial(work, {}, trials.Order(EVENTS, tess.Chunk(), 10, 10))
     with pytest.raises(forks.Lost, match="ended the fork"):
-        forks.run(lambda: trial.flaws(10, 10, patience=1), 300)
+        forks.run(lambda: trial.outcome(patience=1), 300)
 
 
 @pytest.mark.usefixtures("grid")
@@ -128,6 +134,39 @@ def test_a_number_is_refused_only_if_it_has_been_added():
     assert by_event.result() == dict.fromkeys(range(3800), 2)
     with pytest.raises(tess.TaskFailed, match="not a sum"):
         cut.result()
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_function_that_keeps_threads_is_tried_in_a_new_process(tmp_path, monkeypatch):
+    @functools.cache
+    def pool():
+        return ThreadPoolExecutor(1)
+
+    def count(events):
+        return pool().submit(len, events).result() * os.path.getsize("gain")
+
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "gain").write_text("..")
+    sound, unsound = (tess.map(fn, "tree", send="gain") for fn in (count, lambda e: {"n": count(e), "lumi": 2}))
+    assert sound.result() == 7600
+    with pytest.raises(tess.TaskFailed, match=r"result\['lumi'\] is not a sum"):
+        unsound.result()
+
+
+@pytest.mark.usefixtures("grid")
+def test_a_delivered_result_that_could_not_be_tried_says_so_in_its_log():
+    def fn(events):
+        assert ak.all(events.number[1:] > events.number[:-1])
+        return len(events)
+
+    (task := tess.map(fn, "tree", deliver="disk:untried")).wait()
+    assert "this result is unchecked" in subprocess.getoutput(f"tess logs {task.final_id}.0") + subprocess.getoutput(
+        f"tess logs {task.id}.0"
+    )
+    with pytest.warns(tess.Unchecked, match="could not be tried"):
+        assert task.result() == 3800
+    with pytest.raises(tess.UsageError):
+        tess.map(fn, "tree", deliver="")
 
 
 def test_a_reduce_of_the_users_may_do_as_it_likes_with_constants():

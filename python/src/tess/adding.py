@@ -2,6 +2,8 @@
 
 import collections
 import copy
+import math
+import numbers
 import re
 import sys
 from collections.abc import Iterator, Mapping, MutableMapping
@@ -26,9 +28,13 @@ def _is_array(value: object) -> bool:
     return bool(packages & {"numpy", "awkward", "pandas"}) and hasattr(value, "ndim") and hasattr(value, "__len__")
 
 
-def _is_by_key(value: object) -> bool:
+def is_by_key(value: object) -> bool:
     """A Counter's own + drops what is not positive."""
     return isinstance(value, Mapping) and getattr(type(value), "__add__", None) in (None, collections.Counter.__add__)
+
+
+def _is_nan(key: Any) -> bool:
+    return isinstance(key, numbers.Real) and not isinstance(key, numbers.Rational) and math.isnan(key)
 
 
 def _is_awkward(value: object) -> bool:
@@ -43,7 +49,7 @@ def _plain(array: Any) -> Any:
 
 
 def _arrays(value: Any) -> Iterator[Any]:
-    if _is_by_key(value):
+    if is_by_key(value):
         for item in value.values():
             yield from _arrays(item)
     elif _is_array(value):
@@ -86,6 +92,8 @@ def _add_numbers(a: Any, b: Any, where: str) -> Any:
             return b if a is np.ma.masked else a
         in_neither = np.ma.getmaskarray(a) & np.ma.getmaskarray(b)
         return np.ma.array(_add_numbers(np.ma.filled(a, 0), np.ma.filled(b, 0), where), mask=in_neither)
+    if np and int in (type(a), type(b)) and isinstance(b if type(a) is int else a, np.integer):
+        return int(a) + int(b)
     x, y = _plain(a), _plain(b)
     if np and all(isinstance(one, np.ndarray | np.generic) and one.dtype.kind in "iu" for one in (x, y)):
         narrow = np.result_type(x, y)
@@ -102,7 +110,7 @@ def _shape(array: Any) -> object:
 
 def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
     """Yield the shape of each array in one range's result, or refuse what could not be joined with another's."""
-    if _is_by_key(value):
+    if is_by_key(value):
         for key, item in value.items():
             yield from shapes(item, _inner(where, key))
     elif _is_array(value):
@@ -117,7 +125,7 @@ def shapes(value: Any, where: str = "") -> Iterator[tuple[str, object]]:
 
 def has_sums(value: Any) -> bool:
     """Say whether any of a result would be added, and not just collected."""
-    if _is_by_key(value):
+    if is_by_key(value):
         return any(map(has_sums, value.values()))
     return type(value) not in (list, set, frozenset, str, bytes, type(None))
 
@@ -133,14 +141,15 @@ def add(a: Any, b: Any, where: str = "", result: Any = None, added: set[str] | N
     """
     if a is None or b is None:
         return b if a is None else a
-    if added is not None and not _is_by_key(a):
+    if added is not None and not is_by_key(a):
         added.add("result" + where)
     if type(a) in (int, float) and type(b) in (int, float):
         return a + b
-    if _is_by_key(a) and _is_by_key(b):
+    if is_by_key(a) and is_by_key(b):
         joined = copy.copy(a) if isinstance(a, MutableMapping) else dict(a)
         for key, item in b.items():
-            joined[key] = add(a[key], item, _inner(where, key), result or b, added) if key in a else item
+            key = next(filter(_is_nan, joined), key) if _is_nan(key) else key
+            joined[key] = add(joined[key], item, _inner(where, key), result or b, added) if key in joined else item
         return joined
     if isinstance(a, set | frozenset):
         return a | b

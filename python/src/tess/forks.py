@@ -30,6 +30,10 @@ class Lost(Failed):
     """A fork ended, or ran out of time."""
 
 
+class Ended(Lost):
+    """A fork ended."""
+
+
 def _detach(keep: int) -> None:
     """Share nothing with the parent: no place in a file, no end of a pipe, no terminal and no handler."""
     gc.freeze()
@@ -66,7 +70,7 @@ def _start(work: Callable[[Connection], object], alarm: int = 0) -> tuple[int, C
 
 
 def ask(connection: Connection, arguments: tuple[object, ...] | None, seconds: float) -> Any:
-    answer: object = Lost("ended the fork that it ran in")
+    answer: object = Ended("ended the fork that it ran in")
     with suppress(EOFError, OSError):
         if arguments:
             connection.send(arguments)

@@ -9,7 +9,7 @@ import os
 import re
 import sys
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from typing import Any, TypeAlias
 
 from tess.places import Layout, is_within
@@ -17,6 +17,7 @@ from tess.places import Layout, is_within
 Lack: TypeAlias = tuple[str, frozenset[str], int]
 """A pattern, the paths that it matched in the job, and for a folder's entries the folder's inode."""
 
+_ANEW = "/tess-ledger-anew"  # a look for this has the tracer record each name once more
 _STATE = ["/dev", "/proc", "/sys", sys.prefix, sys.base_prefix]
 _MACHINES = re.compile(r"/(s?bin|boot|cvmfs|etc|job|lib(64)?|nix|opt|run|snap|usr|var/(cache|lib|run))(/|$)")
 # Packages look for these whatever their caller does.
@@ -82,6 +83,18 @@ class Ledger:
                 elif record[0] != "F" and self._theirs(record[1:]):
                     self._records.add((record[0], os.path.normpath(record[1:])))
 
+    @contextmanager
+    def deaf(self) -> Iterator[None]:
+        """Leave out what is looked for meanwhile."""
+        self._read()
+        records = self._records.copy()
+        try:
+            yield
+        finally:
+            os.path.exists(_ANEW)
+            self._read()
+            self._records = records
+
     def _audit(self, event: str, arguments: tuple[Any, ...]) -> None:
         """The tracer sees that a folder is listed, but not for which of its names."""
         if event in ("glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"):
@@ -121,7 +134,7 @@ class Ledger:
         try:
             return self.kept.union(self._judge(records, searched))
         finally:
-            os.path.exists("/tess-ledger-anew") if forget else None  # has the tracer record each name once more
+            os.path.exists(_ANEW) if forget else None
             self._read()  # what this itself has looked at
             self._records, self._searched = set() if forget else records, searched
 

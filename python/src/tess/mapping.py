@@ -143,7 +143,8 @@ class MapTask(Task, Generic[T]):
                 if not path.exists():
                     continue
                 values = (reader := Reader(path.read_bytes(), classes)).load()
-                evidence.add(reader.evidence())
+                evidence.add(own := reader.evidence())
+                evidence.gaps.add(own.doubt())
                 for value in values:
                     if name in results:
                         raise Error(
@@ -162,8 +163,6 @@ class MapTask(Task, Generic[T]):
         wrong, gap = caller.verdict(self.id, evidence) if caller else ("", gone)
         if wrong := wrong or evidence.flaw():
             raise TaskFailed(f"{doubt} {wrong}")
-        if evidence.untried and not evidence.trials and evidence.ranges > 1:
-            evidence.gaps.add(f"whether its ranges add up could not be tried, since {min(evidence.untried)}")
         if evidence.reached.difference(*(seen.reached for seen in evidence.witnesses)):
             evidence.gaps.add("not all ranges that reached new code could be sent home")
         if gaps := "; ".join(sorted({*evidence.gaps, gap} - {""})):
@@ -265,7 +264,7 @@ def map(
         given |= JOB_SIZE
     given |= {**options, "dataset": dataset, "software": software}
     delivery = {name: given.pop(name, None) for name in ("deliver", "drop_copies")}  # is of the joined result
-    if any(delivery.values()):  # so that a refusal comes before any job runs
+    if any(value not in (None, False) for value in delivery.values()):  # so that a refusal comes before any job runs
         run("submit", "--dry-run", *flags(delivery), "--", "true")
     given["env"] = {**VARIABLES, **options.get("env", {})}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}

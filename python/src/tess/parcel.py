@@ -16,6 +16,7 @@ from tess.chunk import Chunk
 from tess.command import UsageError
 
 NAME = "tess-map.pyz"
+RUNNING = Path(__file__).absolute().parents[1]  # in a job, the application
 TAKES_EMPTY_FILES = "tess_takes_empty_files"  # an attribute of a function that reads `chunk.url` itself
 
 # A pickled function is byte code, which another version of Python would misread.
@@ -96,5 +97,5 @@ def _compiled(source: Path) -> bytes:
 
 def read(name: str) -> bytes:
     """Return a member of the application that is running."""
-    with zipfile.ZipFile(Path(__file__).parents[1]) as archive:
+    with zipfile.ZipFile(RUNNING) as archive:
         return archive.read(name)

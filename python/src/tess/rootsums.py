@@ -18,13 +18,21 @@ def is_ours(value: object) -> bool:
     return bool(name) and ((hasattr(value, "Clone") and hasattr(value, "Add")) or "RVec<" in name or "TString" in name)
 
 
-def _bins(histogram: Any) -> list[object]:
+def _axes(histogram: Any) -> list[Any]:
     if histogram.InheritsFrom("THnBase"):
-        axes = list(histogram.GetListOfAxes())
-    else:
-        axes = [histogram.GetXaxis(), histogram.GetYaxis(), histogram.GetZaxis()]
+        return list(histogram.GetListOfAxes())
+    return [histogram.GetXaxis(), histogram.GetYaxis(), histogram.GetZaxis()]
+
+
+def _uneven_edges(histogram: Any) -> list[list[float]]:
+    """Merge would add bins by their number, whatever these are."""
+    return [list(axis.GetXbins()) for axis in _axes(histogram)]
+
+
+def _bins(histogram: Any) -> list[object]:
+    axes = _axes(histogram)
     labels = [{label.GetUniqueID(): label.GetName() for label in axis.GetLabels() or ()} for axis in axes]
-    return [labels, *((axis.GetNbins(), axis.GetXmin(), axis.GetXmax(), list(axis.GetXbins())) for axis in axes)]
+    return [labels, _uneven_edges(histogram), *((axis.GetNbins(), axis.GetXmin(), axis.GetXmax()) for axis in axes)]
 
 
 def _awaits_limits(histogram: Any) -> bool:
@@ -76,7 +84,7 @@ def join(a: Any, b: Any, add: Callable[[Any, Any], Any]) -> Any:
             raise Unjoinable(_OTHER_BINS)
     else:
         (others := sys.modules["ROOT"].TList()).Add(b)
-        is_merged = are("TH1") and joined.Merge(others) >= 0
+        is_merged = are("TH1") and _uneven_edges(a) == _uneven_edges(b) and joined.Merge(others) >= 0
         others.Clear("nodelete")
         if not is_merged:
             raise Unjoinable(_OTHER_BINS)

@@ -1,108 +1,185 @@
 """Tries, in a job, whether a function's answers for two ranges add up to its answer for both.
 
-A constant, a mean, a maximum and a total that is kept between calls do not. Random numbers do not either, but they
-also change with the order of the events and with the seed, and that is how they are told apart.
+A sum over events obeys three laws, and a number is refused only if it breaks one in every one of many rounds:
+it is the same at the next call, it grows with copies of the events, and it is that of its parts together.
+Random numbers keep the first and the last only on average, and a sum of them grows only as a square root.
 """
 
 import copy
 import errno
 import functools
-import os
-import shutil
+import math
+import random
 import signal
-import tempfile
 import time
 from collections.abc import Callable, Set
+from contextlib import suppress
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import awkward as ak
 import numpy as np
 
-from tess import adding, comparing, forks, parcel, results
+from tess import adding, comparing, forks, parcel, results, twins, witness
 from tess.chunk import Chunk
 from tess.comparing import Flat
-from tess.witness import ANY_FILE, MOST_FLAWS, Evidence
 
 ROUNDS = 32  # a random number outlasts each with a chance of at most a half, and mostly far less
-_MOST_ENTRIES, _FEWEST_ENTRIES = 10_000, 12
-_ROUNDING = 1e-3  # a sum of so many 32-bit numbers drifts by less
-_CALL_SECONDS = 0.25  # a slower function is tried on fewer entries
-_RANGE_SECONDS = 10  # and never on a whole range that took longer
-_MOST_TRIALS = 6  # in one process
-_SMEARING = 0.05  # random numbers move a mean by less
+_COPY_ROUNDS = 14  # and each of these with at most a fifth
+_FEWEST_ENTRIES = 12
+_ROUNDING = 1e-3  # a sum of 10,000 numbers of 32 bits drifts by less
+_SMEARING = 0.05  # random numbers mostly move a mean by less
+_MANY, _LEAST_GROWTH = 256, 4  # with so many copies even a sum of mere noise grows 16 times
+_MANY_BYTES, _QUICK_SECONDS = 32 << 20, 0.3  # the most that those may take, and that a quarter of them may
+_POWERS = {0: "stays as it is", 0.5: "grows only as a square root", -0.5: "shrinks"}
 _NO_SUM = "is not a sum over events: it"
 _REMEDY = "Keep constants, means and extremes out of the result, seed from chunk.seed, or give a reduce= of your own"
+
+
+class Order(NamedTuple):
+    events: Any
+    chunk: Chunk
+    entries: int  # how many of the events a call may take
+    so_far: int  # how many the process has had
+    rare: Set[str] = frozenset()  # if those entries leave any of these numbers at 0, a few calls take all
+
+
+class Outcome(NamedTuple):
+    flaws: dict[str, str]  # as in Evidence
+    failure: str = ""  # why there may be more
 
 
 def _numbers(value: object) -> Flat:
     return {way: leaf for way, leaf in comparing.flatten(value).items() if type(leaf) is not str}
 
 
-def _filled(value: object) -> set[str]:
-    return {way for way, leaf in _numbers(value).items() if leaf.any()}
+def filled(value: object) -> set[str]:
+    return {way for way, leaf in _numbers(value).items() if np.count_nonzero(leaf)}
 
 
 def _size(leaf: Any) -> float:
     return float(np.abs(leaf[np.isfinite(leaf)].astype(complex)).sum())
 
 
-def _unmoved(once: object, often: object) -> set[str]:
-    """Return the numbers that would be added, and are about the same for some events as for several copies of each."""
+def _joined(a: Any, b: Any) -> Any:
+    """Add two answers, less what cannot be. That is refused if real ranges share its key."""
+    if adding.is_by_key(a) and adding.is_by_key(b):
+        return {key: _joined(item, b[key]) for key, item in a.items() if key in b}
+    with suppress(TypeError):
+        return adding.add(a, b)
 
-    def is_near(a: Any, b: Any) -> bool:
-        with np.errstate(all="ignore"):
-            return b is not None and a.shape == b.shape and _size(1.0 * a - b) < _SMEARING * _size(a)
 
-    one, other = copy.deepcopy([_numbers(once), _numbers(often)])
-    ways = {way for way, leaf in one.items() if _is_content(way) and is_near(leaf, other.get(way))}
-    try:
-        joined = _numbers(adding.add(once, often)) if ways else {}
-    except TypeError:  # as for edges, which only copies of the same events share
-        return ways
-    return {way for way in ways if is_near(2.0 * one[way], joined.get(way))}
+def _near(a: Any, b: Any) -> set[int]:
+    """Return the places at which two arrays have about the same number, other than 0, and -1 if they do as a whole."""
+    if b is None or a.shape != b.shape:
+        return set()
+    if not a.ndim:  # as a dictionary by event has thousands
+        return {-1} if abs(a.item() - b.item()) < _SMEARING * abs(a.item()) else set()
+    with np.errstate(all="ignore"):
+        places = np.flatnonzero(np.abs(gap := 1.0 * a - b) < _SMEARING * np.abs(a)).tolist()
+        return {*places, *[-1] * (_size(gap) < _SMEARING * _size(a))}
+
+
+def _summands(answer: object) -> Flat:
+    """Return the numbers that are not 0 and would be added, unlike those of a list or of a histogram's axis."""
+    joined = _numbers(_joined(copy.deepcopy(answer), copy.deepcopy(answer)))
+    return {way: leaf for way, leaf in _numbers(answer).items() if -1 in _near(2.0 * leaf, joined.get(way))}
+
+
+def _is_alike(a: Any, b: Any, tolerance: float) -> bool:
+    return a.shape == b.shape and bool(np.allclose(a, b, rtol=tolerance, atol=0, equal_nan=True))
+
+
+def _doubles(once: Any, *twice: Any) -> bool:
+    return all(math.isclose(2 * _size(once), _size(leaf), rel_tol=4 * _SMEARING) for leaf in twice)
+
+
+def _lagging(once: object, often: object, times: int) -> set[tuple[str, float, int]]:
+    """Return the numbers that would be added, and go with one of _POWERS of how many times each event comes."""
+    one, other = _numbers(once), _numbers(often)
+    ways = filter(_is_content, one.keys() & other.keys())
+    near = {(way, power, at) for way in ways for power in _POWERS for at in _near(times**power * one[way], other[way])}
+    sums = {way: 1.0 * one[way] + other[way] for way in {way for way, _, _ in near}}
+    joined = _numbers(_joined(once, often)) if near else {}
+    added = {way: _near(total, joined.get(way, total)) for way, total in sums.items()}
+    return {(way, power, at) for way, power, at in near if at in added[way]}
 
 
 def _is_sum(way: str, *sides: Flat) -> bool:
-    """Tell a number to which two parts both contribute, and just what the whole has."""
-    if not all(way in side and side[way].shape == sides[1][way].shape for side in sides):
+    """Tell an array to which two parts contribute just what the whole has: both to one number, or each to many."""
+    if not all(way in side and side[way].shape == sides[1][way].shape for side in sides[1:] + sides[:1]):
         return False
     whole, left, right = (side[way] for side in sides)
-    return bool(((left != 0) & (right != 0)).any() and np.allclose(left + right, whole, rtol=_ROUNDING, atol=0))
+    is_telling = ((left != 0) & (right != 0)).any() or min(map(np.count_nonzero, (left, right))) >= _FEWEST_ENTRIES
+    return bool(is_telling and _is_alike(1.0 * left + right, whole, _ROUNDING))
 
 
 class Trial:
-    """Calls the function many times, so it belongs in a fork."""
+    """Calls the function many times, so it belongs in a process of its own."""
 
-    def __init__(self, work: parcel.Work, classes: dict[str, type], events: Any, chunk: Chunk) -> None:
-        self._work, self._classes, self._events, self._chunk = work, classes, events, chunk
-        self._are_few = len(events) < _FEWEST_ENTRIES  # so that they are repeated, and their order tells nothing
+    def __init__(self, work: parcel.Work, classes: dict[str, type], order: Order) -> None:
+        self._work, self._classes, self._order = work, classes, order
+        self._events, self._chunk = order.events, order.chunk
+        self._are_few = len(self._events) < _FEWEST_ENTRIES  # so that they are repeated, and their order tells nothing
+        self._identity: str | None = None  # the column by which the function drops repeated events
 
-    def flaws(self, count: int, so_far: int, rare: Set[str] = frozenset(), patience: int = 0) -> dict[str, str]:
-        """Return Evidence.flaws, from the first `count` events, of `so_far` that the process has had.
-
-        If their answer lacks any of the `rare` numbers, the trials that take few calls have all the events.
-        The process ends if it has no first answer after `patience` seconds, as when it waits for a lost thread.
-        """
+    def outcome(self, patience: int = 0) -> Outcome:
+        """The process ends if it has no first answer after `patience` seconds, as when it waits for a lost thread."""
+        count, rare = self._order.entries, self._order.rare
         entries, earlier_alarm = np.arange(count), signal.alarm(patience)
-        if count < len(self._events) and rare and not rare <= _filled(self._call(entries)):
-            entries = np.arange(len(self._events))
         try:
             answer = self._call(entries)
         finally:
             signal.alarm(earlier_alarm)
-        if kept := self._kept(answer, entries, len(entries) / so_far):
-            return {"": kept}
+        if count < len(self._events) and rare and not rare <= filled(answer):
+            answer = self._call(entries := np.arange(len(self._events)))
+        if kept := self._kept(answer, entries, len(entries) / self._order.so_far):
+            return Outcome({"": kept})
         if self._work.reduce or not adding.has_sums(answer):
-            return {}
+            return Outcome({})
         among = np.arange(100 if self._are_few else max(count, _FEWEST_ENTRIES)) % len(self._events)
-        found = self._with_copies(answer, entries) or self._unlike_its_parts(among)
-        return {way.replace(repr(self._chunk.path), ANY_FILE): what for way, what in found.items()}
+        found, failure = self._broken_laws(entries, among)
+        if found and self._drops_repeats(entries, found.keys()):
+            found, failure = self._broken_laws(entries, among)
+        path = repr(self._chunk.path)
+        return Outcome({way.replace(path, witness.ANY_FILE): what for way, what in found.items()}, failure)
 
-    def _call(self, entries: Any, start: int = 0, turn: int = 0) -> Any:
-        first, seed = self._chunk.first + turn + start, self._chunk.file_seed
+    def _broken_laws(self, entries: Any, among: Any) -> Outcome:
+        found, failure = dict[str, str](), ""
+        for law, some in ((self._with_copies, entries), (self._unlike_its_parts, among)):
+            try:
+                found |= law(some)
+            except Exception as error:  # the function's, as on a part in which no event passes
+                if isinstance(error, OSError) and error.errno == errno.EROFS:
+                    raise
+                failure = f"raised {error!r}"
+        return Outcome(found, failure)
+
+    def _drops_repeats(self, entries: Any, ways: Set[str]) -> bool:
+        """Find a column by which copies must be told apart to count, and tell them apart by it from now on."""
+
+        def counts_twins(half: Any, turn: int) -> bool:
+            one, two, other = (_numbers(self._call(half, 0, turn, *copies)) for copies in ((1, 1), (2, 1), (2, 3)))
+            return any(  # unlike the highest of the column's numbers, which follows their spacing
+                not _is_alike(one[way], two[way], _ROUNDING)
+                and (_is_alike(two[way], other[way], 1e-5) or _doubles(one[way], two[way], other[way]))
+                for way in one.keys() & two.keys() & other.keys() & ways
+            )
+
+        halves = [half for half in np.array_split(entries, 2) if len(half)]
+        for column in twins.candidates(self._events):
+            self._identity = column
+            with suppress(Exception):  # the function's, at a number that it cannot use
+                if any(counts_twins(half, turn) for turn in range(3) for half in halves):
+                    return True
+        return False
+
+    def _call(self, entries: Any, start: int = 0, turn: int = 0, times: int = 1, spacing: int = 1) -> Any:
+        first, seed, entries = self._chunk.first + turn + start, self._chunk.file_seed, np.tile(entries, times)
         chunk = replace(self._chunk, first=first, last=first + len(entries), file_seed=seed and seed + turn)
         events = copy.deepcopy(ak.to_packed(self._events[entries]))  # the function may change what it gets
+        if self._identity is not None:
+            twins.tell_apart(events, entries, self._identity, spacing)
         answer = self._work.call(events, copy.deepcopy(chunk))
         return results.Reader(results.dumps(answer), self._classes).load()  # and what it has returned
 
@@ -123,26 +200,71 @@ class Trial:
             return f"{way} grows with each call, so earlier ranges are counted again: make it anew in the function"
         return ""
 
-    def _with_copies(self, answer: object, entries: Any) -> dict[str, str]:
+    def _with_copies(self, entries: Any) -> dict[str, str]:
         """Find an array that grows if each event comes twice, or a number that does not. Halves need no more memory."""
-        halves = [half for half in np.array_split(entries, 2) if len(half)]
-        pairs = [(self._call(half), self._call(np.tile(half, 2))) for half in halves]
-        for once, twice in (map(dict, map(adding.shapes, pair)) for pair in pairs):
-            if longer := [f"result{where}" for where in once if twice.get(where, once[where]) != once[where]]:
-                return {way: f"{way} is an array whose shape follows the range's: {adding.PER_EVENT}" for way in longer}
-        suspects = [_unmoved(*pair) for pair in pairs]
-        if any(suspects) and len(pairs) == 2:
-            sides = [_numbers(one) for one in (answer, pairs[0][0], pairs[1][0])]
-            if any(_is_sum(way, *sides) for way in suspects[0]):
-                return {}  # the function drops repeated events
-        dice, found = np.random.default_rng(0), dict[str, str]()
-        for half, ways in zip(halves, suspects, strict=True):
-            for turn in range(1, ROUNDS):
-                if ways := ways - found.keys():
+        found, doubtful = dict[str, str](), set[str]()
+        longer = f" is an array whose shape follows the range's: {adding.PER_EVENT}"
+        for half in filter(len, np.array_split(entries, 2)):
+            once, twice = self._call(half), self._call(half, times=2)
+            short, long = dict(adding.shapes(once)), dict(adding.shapes(twice))
+            found |= {f"result{where}": longer for where in short if long.get(where, short[where]) != short[where]}
+            one, two = _summands(once), _numbers(twice)
+            doubtful |= {way for way in one if -1 not in _near(2.0 * one[way], two.get(way))}
+            suspects, dice = _lagging(once, twice, 2), np.random.default_rng(0)
+            for turn in range(1, _COPY_ROUNDS):
+                if suspects := {s for s in suspects if s[0] not in found and (s[2] < 0 or not self._are_few)}:
                     mixed, times = dice.permutation(half), 100 // len(half) if self._are_few else 2 + turn % 3
-                    ways &= _unmoved(self._call(mixed, 0, turn), self._call(np.tile(mixed, times), 0, turn))
-            found |= {way: f"{way} {_NO_SUM} stays as it is if each comes twice. {_REMEDY}" for way in ways}
+                    suspects &= _lagging(self._call(mixed, 0, turn), self._call(mixed, 0, turn, times), times)
+            found |= {way: f" {_NO_SUM} {_POWERS[power]} if each comes twice. {_REMEDY}" for way, power, _ in suspects}
+        with suppress(Exception):  # the function's, which may need more than a dozen events
+            stunted = self._stunted(entries, set(filter(_is_content, doubtful - found.keys())))
+            found |= dict.fromkeys(stunted, f" {_NO_SUM} hardly grows if each comes {_MANY} times. {_REMEDY}")
+        if found and len(entries) > 1:  # real events have the last word
+            sides = [_numbers(self._call(some)) for some in (entries, entries[::2], entries[1::2])]
+            return {way: what for way, what in found.items() if not _is_sum(way, *sides)}
         return found
+
+    def _stunted(self, entries: Any, ways: set[str]) -> set[str]:
+        """Of numbers too random for that, find those that are added, and on average hardly grow with many copies."""
+        dice, count = np.random.default_rng(0), min(len(entries), _FEWEST_ENTRIES)
+        room = dict.fromkeys(ways if ways and self._can_take_many(entries[:count]) else (), 0.0)
+        for turn in range(1, ROUNDS):
+            if not room:
+                break
+            some = dice.choice(entries, count, replace=False)
+            once, often = self._call(some, 0, turn), self._call(some, 0, turn, _MANY)
+            few, many, others = _summands(once), _numbers(often), self._not_of_events(some) if turn in (4, 20) else ()
+            room = {
+                way: left
+                for way in (room.keys() & few.keys() & many.keys()).difference(others)
+                if (left := room[way] + _LEAST_GROWTH * _size(few[way]) - _size(many[way])) > 0
+            }
+        return set(room)
+
+    def _can_take_many(self, entries: Any) -> bool:
+        def is_quick(times: int) -> bool:
+            began = time.monotonic()
+            self._call(entries, times=times)
+            return time.monotonic() < began + _QUICK_SECONDS
+
+        fits = self._events.nbytes * len(entries) * _MANY <= _MANY_BYTES * len(self._events)
+        return fits and all(is_quick(times) or is_quick(times) for times in (_MANY // 32, _MANY // 4))
+
+    def _not_of_events(self, entries: Any) -> set[str]:
+        """Given the same random numbers, return what differs between calls, as a time does, or is a mere draw."""
+        states = witness.randomness()
+
+        def call(times: int) -> Flat:
+            witness.randomness(states)
+            vars(random)["_urandom"] = random.Random(0).randbytes  # which seeds numpy's generators too
+            return _numbers(self._call(entries, times=times))
+
+        first, *again, many = (forks.run(functools.partial(call, times), 60) for times in (1, 1, 1, _MANY))
+        return {
+            way
+            for way, leaf in first.items()
+            if np.array_equal(leaf, many.get(way)) or not all(np.array_equal(leaf, one.get(way)) for one in again)
+        }
 
     def _unlike_its_parts(self, among: Any) -> dict[str, str]:
         """Find a number that has been added, and in every round to more than one call gives, or to less."""
@@ -155,7 +277,7 @@ class Trial:
             if not (whole := _numbers(self._call(entries, 0, 2 * turn))):
                 return {}
             parts = self._call(entries[:cut], 0, 2 * turn), self._call(entries[cut:], cut, 2 * turn)
-            sides = [whole, *copy.deepcopy([*map(_numbers, parts)]), joined := _numbers(adding.add(*parts))]
+            sides = [whole, *copy.deepcopy([*map(_numbers, parts)]), joined := _numbers(_joined(*parts))]
             shuffled = functools.cache(functools.partial(self._shuffled, dice.permutation(entries), 2 * turn + 1))
             earlier, suspects = suspects, {}
             for way in filter(_is_content, earlier or whole):
@@ -167,7 +289,7 @@ class Trial:
                 return {}
         places = {way: tuple(np.argwhere(signs)[0].tolist()) for way, signs in suspects.items()}
         return {
-            way: f"{way}{list(at) or ''} {_NO_SUM} is {whole[way][at]} for {len(entries)} of them at once, "
+            way: f"{list(at) or ''} {_NO_SUM} is {whole[way][at]} for {len(entries)} of them at once, "
             f"and {joined[way][at]} from two parts. {_REMEDY}"
             for way, at in places.items()
         }
@@ -196,57 +318,3 @@ class Trial:
 def _is_content(way: str) -> bool:
     """ROOT counts each SetBinContent as an entry, and keeps its statistics only for some ways of filling."""
     return "['fEntries']" not in way and "['fTsumw" not in way
-
-
-def _apart(work: Callable[[], object]) -> object:
-    """In a fork, keep the made-up ranges from every file and service."""
-    forks.shield(offline=True)
-    try:
-        return work()
-    except OSError as error:
-        if error.errno != errno.EROFS:
-            raise
-    likeness = tempfile.mkdtemp()  # a job's folder has mounts in it, so that no overlay can take its writes
-    for entry in os.scandir(os.getcwd()):
-        is_small = entry.is_file() and entry.stat().st_size < 16 << 20
-        (shutil.copy if is_small else os.symlink)(entry.path, os.path.join(likeness, entry.name))
-    os.chdir(likeness)
-    return work()
-
-
-class Trials:
-    """Has a trial made of the first range, and of those that are far longer or fill a number that was 0."""
-
-    def __init__(self, work: parcel.Work, classes: dict[str, type]) -> None:
-        self._work, self._classes = work, classes
-        self._left, self._entries, self._longest = _MOST_TRIALS, 0, 0
-        self._spare_seconds = 2.0  # for looking at answers
-        self._filled: set[str] = set()
-
-    def after(self, answer: object, events: Any, chunk: Chunk, seconds: float, evidence: Evidence) -> None:
-        self._entries += len(events)
-        self._spare_seconds += seconds / 50
-        count = min(len(events), _MOST_ENTRIES, int(len(events) * _CALL_SECONDS / max(seconds, 1e-6)) + 1)
-        if not self._left or not ((news := self._news(answer)) or count >= 8 * self._longest):
-            return
-        self._longest = max(self._longest, count)
-        trial, rare = Trial(self._work, self._classes, events, chunk), news if seconds < _RANGE_SECONDS else set()
-        work = functools.partial(trial.flaws, count, self._entries, rare, 10 + int(10 * min(seconds, 10)))
-        try:
-            flaws = forks.run(functools.partial(_apart, work), 60 + 4 * ROUNDS * min(seconds, 2))
-        except forks.Failed as error:
-            self._left = 0 if isinstance(error, forks.Lost) else self._left - 1
-            evidence.untried.add(f"in a job the function {error}")
-        else:
-            self._left = 0 if "" in flaws or len(flaws) > MOST_FLAWS else self._left - 1
-            evidence.add(Evidence(trials=1, flaws=flaws))
-
-    def _news(self, answer: object) -> set[str]:
-        began = time.monotonic()
-        try:
-            news = _filled(answer) - self._filled if self._spare_seconds > 0 else set()
-        except Exception:  # from any class's __reduce__; the first trial meets it too, and says so
-            news, self._spare_seconds = set(), -np.inf
-        self._filled |= news
-        self._spare_seconds -= time.monotonic() - began
-        return news

@@ -10,7 +10,7 @@ import random
 import re
 import sys
 import zlib
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
 from types import CodeType, FrameType
@@ -20,7 +20,7 @@ from tess.ledger import Lack
 
 SMALL, LARGE, _MOST_BYTES = 4 << 20, 256 << 20, 64 << 20  # of a range in memory, and of all in a result, compressed
 ANY_FILE = "\0"  # stands for a file's path in the way to a number
-MOST_FLAWS = 100  # a dictionary by event has one for each
+_QUOTED = re.compile(r"""'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*\"""")
 _TOOL = 4  # of sys.monitoring; debuggers, coverage and profilers have the lower ones
 _TRACED = 600_000  # calls and instructions in Python 3.11, which can only watch code by slowing it down
 
@@ -53,30 +53,38 @@ class Evidence:
     optional: set[str] = field(default_factory=set)  # the optional columns,
     columns: set[str] = field(default_factory=set)  # and those of them that some file had
     ranges: int = 0  # how many the function was called for
-    trials: int = 0
-    flaws: dict[str, str] = field(default_factory=dict)  # what they found, by the way to it, or by "" if it spoils all
-    untried: set[str] = field(default_factory=set)  # why a trial had no outcome
+    # What trials found, by the way to it, with which the sentence starts, or by "" if it spoils all. A value by event
+    # or by file is no sum either, so a flaw counts only where two values have been added.
+    flaws: dict[str, str] = field(default_factory=dict)
+    tried: set[str] = field(default_factory=set)  # the ways of which a trial had an outcome,
+    untried: dict[str, str] = field(default_factory=dict)  # and why one had none
     added: set[str] = field(default_factory=set)  # the ways at which the default reduce has added two values
+    files: set[str] = field(default_factory=set)  # the keys that ANY_FILE stands for
 
     def flaw(self) -> str:
         """Say why the sum of the ranges' answers is wrong."""
-        return min((what for way, what in self.flaws.items() if self._has_added(way)), default="")
+        return min(
+            (way.replace(ANY_FILE, "chunk.path") + self.flaws[way] for way in self._added(self.flaws)), default=""
+        )
 
-    def _has_added(self, way: str) -> bool:
-        starts = {way[:end] for end in range(len(way) + 1) if way[end : end + 1] in ("", "[", ".")}
-        if ANY_FILE in way:
-            pattern = re.compile("|".join(".*".join(map(re.escape, start.split(ANY_FILE))) for start in starts))
-            return any(map(pattern.fullmatch, self.added))
-        return not starts.isdisjoint(self.added) if way else self.ranges > 1
+    def doubt(self) -> str:
+        """Say why that cannot be told."""
+        why = min((self.untried[way] for way in self._added(self.untried.keys() - self.tried)), default="")
+        return why and f"whether its ranges add up could not be tried, since {why}"
+
+    def _added(self, ways: Iterable[str]) -> Iterator[str]:
+        """Yield those of some ways that lead into a value that has been added to another."""
+        general = (_QUOTED.sub(lambda key: ANY_FILE if key[0] in self.files else key[0], way) for way in self.added)
+        added = self.added.union(general) if self.files else self.added
+        for way in ways:
+            starts = (way[: end.start()] for end in re.finditer(r"[\[.]|$", way))
+            if not added.isdisjoint(starts) if way else self.ranges > 1:
+                yield way
 
     def add(self, other: "Evidence") -> None:
-        for name in ("lacks", "import_lacks", "reached", "gaps", "optional", "columns", "added"):
+        for name in vars(self).keys() - {"ranges", "witnesses"}:
             getattr(self, name).update(getattr(other, name))
         self.ranges += other.ranges
-        self.trials += other.trials
-        outermost = sorted((self.flaws | other.flaws).items(), key=lambda flaw: (flaw[0].count("["), flaw[0]))
-        self.flaws = dict(outermost[:MOST_FLAWS])
-        self.untried = set(sorted(self.untried | other.untried)[-1:])
         offered, self.witnesses = [*self.witnesses, *other.witnesses], []
         longest = max(offered, key=lambda one: (len(one.events) <= SMALL, one.entries), default=None)
         for witness in offered:

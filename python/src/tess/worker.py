@@ -35,6 +35,12 @@ def main() -> None:
         got = _load(is_in_place=True)
         run = repeat(got.value, got.classes, pickle.loads(paths[0].read_bytes()), witness.Watcher(got.own))
         paths[0].write_bytes(pickle.dumps(run))
+    elif verb == "try":
+        got = _load(is_in_place=True)
+        from tess.trying import obey
+
+        obey(paths[0], got)
+        os._exit(0)  # whatever threads the function has left
     elif len(paths) == 2:
         paths[0].write_bytes(paths[1].read_bytes())
     else:
@@ -81,6 +87,8 @@ def _write(output: Path, got: receiving.Received, values: Iterable[Any], evidenc
     evidence.add(Evidence(got.ledger.lacks(), got.ledger.imported, gaps={got.ledger.gap}))
     if got.value.is_delivered and evidence.flaw():
         raise ValueError(evidence.flaw())
+    if got.value.is_delivered and evidence.doubt():
+        print(f"warning: this result is unchecked: {evidence.doubt()}", file=sys.stderr)
     output.write_bytes(results.dumps(joined, evidence))
 
 
@@ -99,13 +107,13 @@ class _Mapper:
     def __init__(self) -> None:
         self._folder = Path.cwd()  # which the process leaves for the caller's
         self._got = _load()
-        from tess.trials import Trials  # only now, since numpy starts threads
+        from tess.trying import Trials  # only now, since numpy starts threads
 
         self._work: parcel.Work = self._got.value
         self._reader = reading.Events(self._work.reading)
         self._step, self._trees = chunk.Chunk(), dict[str, str]()
         self._watcher = witness.Watcher(self._got.own) if self._work.check else None
-        self._trials = Trials(self._work, self._got.classes) if self._work.check else None
+        self._trials = Trials(self._got) if self._work.check else None
         self._longest, self._has_tried_shapes = 0, False
 
     def serve(self) -> None:
