@@ -32,6 +32,7 @@ type backlog struct {
 	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
 
 	storeless []string // regions whose stores are away
+	toCentre  []string // those of them with too few others for an output
 
 	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach
 	suspects map[uint64]bool // tasks that the scheduler may have forgotten

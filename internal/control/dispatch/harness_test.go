@@ -224,7 +224,7 @@ func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
 	return &api.SyncRequest{
 		Incarnation: p.id, Seq: p.seq, HoldS: 0.05, DirectoryEpoch: p.g.Directory().GetEpoch(),
 		Machine: &api.Machine{Tags: p.tags, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
-		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(), Trouble: req.GetTrouble(), Lessons: req.GetLessons(),
+		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(), Trouble: req.GetTrouble(), Lessons: req.GetLessons(), ToCentre: req.GetToCentre(),
 	}
 }
 

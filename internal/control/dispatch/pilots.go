@@ -185,7 +185,8 @@ func (r *reconciler) reconcile(p *pilot) {
 		}
 	}
 	reply.response.Dismissed = p.dismissed && p.open && len(p.attempts) == 0
-	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
+	reply.response.ToCentre = r.backlog.steerOutputs(p)
+	if p.open && (reply.response.Dismissed || reply.response.ToCentre != nil || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
 		p.open, r.blank = false, nil
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}

@@ -7,6 +7,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/placement"
 )
 
 // withStores says in which regions' stores a unit's inputs are, so that it runs there. A task over the archive costs one look at the catalogue.
@@ -32,15 +33,21 @@ func (b *backlog) withStores(u schedule.Job) schedule.Job {
 // Meanwhile such inputs are staged like any others, and no job waits for them in a slot.
 func (b *backlog) watchStores(nodes []*api.NodeState) {
 	var storeless []string
-	down := map[string]int{}
+	up, down := map[string]int{}, map[string]int{}
 	for _, n := range nodes {
-		if region := n.GetNode().GetRegion(); n.GetNode().GetRole() == api.Role_ROLE_STORE && !n.GetUp() && b.dir.Region(region) != nil {
-			if down[region]++; down[region] == 2 {
+		if region := n.GetNode().GetRegion(); n.GetNode().GetRole() == api.Role_ROLE_STORE && b.dir.Region(region) != nil {
+			if n.GetUp() {
+				up[region]++
+			} else if down[region]++; down[region] == 2 {
 				storeless = append(storeless, region)
 			}
 		}
 	}
-	if slices.Sort(storeless); b.now < b.graceUntil || slices.Equal(storeless, b.storeless) {
+	if b.now < b.graceUntil {
+		return
+	}
+	b.toCentre = slices.DeleteFunc(slices.Clone(storeless), func(region string) bool { return up[region] >= placement.Least })
+	if slices.Sort(storeless); slices.Equal(storeless, b.storeless) {
 		return
 	}
 	b.storeless = storeless
@@ -51,4 +58,13 @@ func (b *backlog) watchStores(nodes []*api.NodeState) {
 	for _, task := range tasks {
 		b.open(b.tasks[task])
 	}
+}
+
+// steerOutputs is p's SyncResponse.to_centre. Stores that are cut off from the leader alone still give its pilots receipts, on which nothing could commit.
+func (b *backlog) steerOutputs(p *pilot) *bool {
+	toCentre := slices.Contains(b.toCentre, p.region)
+	if toCentre == p.request.GetToCentre() || b.now < b.graceUntil || !slices.Contains(p.request.GetMachine().GetTags(), api.MendedTag) {
+		return nil
+	}
+	return new(toCentre)
 }

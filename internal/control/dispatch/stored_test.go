@@ -26,3 +26,12 @@ func TestAJobTakesNoSlotWhileTheStoresOfItsInputAreDown(t *testing.T) {
 	g.regionsStoresDown.Store(false)
 	g.eventually("they are back", func() bool { return !g.Storeless(t.Context()) })
 }
+
+func TestPilotsPassOverStoresThatTheLeaderDoesNotHear(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 2})
+	p := g.pilot("p")
+	g.regionsStoresDown.Store(true)
+	p.until("it is told", &api.SyncRequest{}, (*api.SyncResponse).GetToCentre)
+	g.regionsStoresDown.Store(false)
+	p.until("they are back", &api.SyncRequest{ToCentre: true}, func(r *api.SyncResponse) bool { return r.ToCentre != nil && !r.GetToCentre() })
+}

@@ -21,7 +21,8 @@ import (
 // health finds out whether a pilot that is alive gets nowhere: its disk hangs, or no store answers it.
 // The leader then gives it no work, and has others run the attempts that are stuck. The zero health is sound.
 type health struct {
-	mayPark atomic.Bool // no leader answers, and a relay would keep a report
+	mayPark  atomic.Bool // no leader answers, and a relay would keep a report
+	toCentre atomic.Bool // one does, and it does not hear the region's stores
 
 	mu        sync.Mutex
 	diskHung  bool

@@ -144,7 +144,7 @@ func (l *loop) ask(ctx context.Context) {
 		}
 		req.Peeked = append(req.Peeked, answer)
 	}
-	l.peeks, req.FindsSlow = nil, l.findsSlow()
+	l.peeks, req.FindsSlow, req.ToCentre = nil, l.findsSlow(), l.health.toCentre.Load()
 	l.health.describe(req)
 	l.custody.Amend(req, l.free)
 	req = fit(req)
@@ -191,6 +191,9 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 		return
 	}
 	l.actedOn, l.peeks = resp.GetSeq(), resp.GetPeeks()
+	if resp.ToCentre != nil || resp.GetLeaderSilent() {
+		l.health.toCentre.Store(resp.GetToCentre())
+	}
 	for _, id := range resp.GetCommitted() {
 		l.discardSaves(ctx, id)
 	}

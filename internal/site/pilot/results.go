@@ -33,7 +33,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
-	result.ToCentre = report.GetPart() != nil && b.GetPiece().GetToStores()
+	result.ToCentre = report.GetPart() != nil && b.GetPiece().GetToStores() || p.health.toCentre.Load()
 	parked := make(chan *api.Parked, 1)
 	parking := time.AfterFunc(p.uplink.lease()/60, func() {
 		defer close(parked)
