@@ -55,6 +55,7 @@ type Cache struct {
 
 	peers                    *sealed.Client
 	origins, stores, lenders *upstream
+	lenderPaces              lenderPaces
 	accessLog                *content.AccessLog
 
 	// life ends when the cache stops. Runs last that long, whatever becomes of their readers.
@@ -166,7 +167,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchWays, c.sampleSuppliers, c.watchStanding, c.watchWayIn, c.Blocks.Run, c.measure)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.bound.keep, c.keepCounters, c.probeSources, c.watchWays, c.sampleSuppliers, c.sampleLenders, c.watchStanding, c.watchWayIn, c.Blocks.Run, c.measure)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

@@ -51,8 +51,13 @@ func lags(sample, bar outlier.Pace) bool {
 	return sample.Over(liveness.TransferFloor) && sample.Behind(bar)
 }
 
-// rank has a peer compared with the origins, and not those with it.
-func (c *Cache) rank(server *api.Node) int { return int(placement.To(server, c.node.Region)) }
+// rank has another cache compared with the origins, and not those with it.
+func (c *Cache) rank(server *api.Node) int {
+	if server.GetRole() == api.Role_ROLE_CACHE {
+		return int(placement.Near)
+	}
+	return int(placement.To(server, c.node.Region))
+}
 
 // sampleSuppliers keeps slow servers at rest while their samples are slow. A doubted one is sampled beside another, like for like.
 func (c *Cache) sampleSuppliers(ctx context.Context) error {

@@ -143,3 +143,17 @@ func TestNobodyIsSlowWhereAllAre(t *testing.T) {
 		must(t, context.Cause(ctx))
 	}
 }
+
+func TestASlowLenderIsPassedByUnlessOnlyItHasTheFile(t *testing.T) {
+	l := newLoan(t, shortLease, "l0")
+	large, lost := l.held(crawlSize, crawlSize/block), l.held(4*block, 4)
+	on := &atomic.Bool{}
+	on.Store(true)
+	l.lenders[0].wrap.Store(new(func(conn net.Conn) net.Conn { return crawler{conn, on} }))
+	l.order(large)
+	waittest.Until(t, "the origin is asked", func() bool { return large.sent.Load() > 0 })
+	l.staged(large)
+	l.origins[0].answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
+	l.order(lost)
+	waittest.Until(t, "the lender sends that", l.planner.knows(lost, content.AllParts))
+}

@@ -62,10 +62,15 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 		}
 	}
 	f.Patience = c.originPatience() << min(r.failures, 3)
-	if err := c.borrow(f, r, deliver); err == nil || local(err) {
-		return err
+	loan := c.borrow(f, r, deliver)
+	if loan == nil || local(loan) {
+		return loan
 	}
-	return c.fetchOriginal(f, r, deliver)
+	err = c.fetchOriginal(f, r, deliver)
+	if err != nil && !local(err) && errors.Is(loan, liveness.ErrSlow) && c.borrow(f, r, deliver) == nil { // a slow lender is better than none
+		return nil
+	}
+	return err
 }
 
 // rest aims f at a server, for the blocks of the run that have not come.
@@ -104,7 +109,7 @@ func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
 			continue
 		}
 		err := c.cross(c.lenders, lender, f, false, r, deliver)
-		if err == nil || local(err) {
+		if err == nil || local(err) || errors.Is(err, liveness.ErrSlow) {
 			return err
 		}
 		o.lacking.Store(lender.GetName(), true)
@@ -140,9 +145,11 @@ func likely(entry *api.File, n *api.Node) bool {
 	return !n.GetDraining() && holds(entry)(n) && (entry.GetObject() == "" || placement.Likely(n, entry.GetRegions()))
 }
 
-// passesOver reports whether a server is slow, and another would be asked for a file first. The planner chooses among lenders.
+// passesOver reports whether a server is slow, and another would be asked for a file first.
 func (c *Cache) passesOver(u *upstream, server *api.Node, entry *api.File) bool {
-	if u == c.lenders || u.paces.Verdict(server.GetName()) != outlier.Slow {
+	if u == c.lenders {
+		return c.passesOverLender(server, entry)
+	} else if u.paces.Verdict(server.GetName()) != outlier.Slow {
 		return false
 	}
 	_, servers := c.sources(entry)
@@ -162,7 +169,7 @@ func excess(since time.Time, size int64) time.Duration {
 // fetchTimed is upstream.fetch for a run. A wait for the archive counts only once it is over, since it may be for a tape that another origin would need too.
 func (c *Cache) fetchTimed(ctx context.Context, u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	var parked time.Time
-	ctx, timing := u.paces.Time(ctx, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return c.leaves(u, server, r) })
+	ctx, timing := c.pacesOf(u, server).Time(ctx, server.GetName(), c.rank(server), func(outlier.Verdict) bool { return c.leaves(u, server, r) })
 	heard := f.Heard
 	f.Heard = func(state content.State) {
 		if state != content.Ready {

@@ -19,7 +19,6 @@ import (
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/node"
-	"example.org/tess/internal/platform/outlier"
 )
 
 // Breaking a transfer that is only slow wastes what it has carried, and slows the others
@@ -81,7 +80,7 @@ func (c *Cache) newUpstream(role api.Role) *upstream {
 	probes.DialContext = c.connect
 	return &upstream{
 		nearby: semaphore.NewWeighted(nearbyRuns), node: c.node, role: role, link: c.link, connect: c.connect, failed: liveness.NewClient(&http.Client{Transport: probes}),
-		paces: liveness.NewJudge(func() outlier.Rule { return liveness.TransferRule(c.node.Directory().Lease()) }),
+		paces: c.newJudge(),
 	}
 }
 
