@@ -1,4 +1,4 @@
-# 2183: one cache's refusal ends a read while its twin restarts (open)
+# 2183: one cache's refusal ended a read while its twin restarted
 
 **Found by** an independent model tester of the fixes to storage and restore.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A refusal stands if no other cache serves the read in that round, even if one did not answer. The fix of 2010 left this.
 
-**Fix.** None was tried. A reader cannot tell this from a token that has really expired while a cache is down, which is likelier. Waiting would delay that refusal, and `cache.TestOneCachesRefusalEndsNoReadThatAnotherServes` asks for it.
+**Fix.** The reader's own clock is a second witness. If by that clock the token has yet to expire, and some cache did not answer, the reader waits as it does when all are away. A token that has really expired is still refused at once.
 
-**Test.** `known-issues/2183-refusal-beats-a-restarting-cache.py`.
+**Test.** `cache.TestOneCachesRefusalEndsNoReadThatAnotherServes`.
 
-**Cost.** None.
+**Cost.** While a cache is down, a reader whose token has a lifetime and was revoked is told so only after that wait. It gets no bytes meanwhile.

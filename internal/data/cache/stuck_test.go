@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/platform/auth"
@@ -189,6 +190,10 @@ func TestOneCachesRefusalEndsNoReadThatAnotherServes(t *testing.T) {
 			t.Errorf("with an expired token, when %s: %v", when, err)
 		}
 		r.caches["c0"].stop()
+	}
+	r.client.GiveUp = time.Millisecond
+	if err := r.client.Copy(t.Context(), io.Discard, r.Matchmaker.Keys.Input(f.entry, time.Now().Add(time.Hour).UnixMilli()), 0, block); !errors.Is(err, cacheclient.ErrUnreachable) {
+		t.Errorf("with a sound token, it did not wait for the cache that is down: %v", err)
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/outlier"
@@ -144,14 +145,14 @@ func final(err error) bool { return content.Permanent(err) && !errors.Is(err, co
 
 // round asks the caches in order until one makes progress. Going past the owner is safe:
 // the next cache reads from the owner for as long as it finds it alive.
-// One cache's refusal of the token may come of its clock, so it stands only if no other does better.
+// One cache's refusal of the token may come of its clock, so it stands only if no other does better, or might when it is back.
 func (c *Client) round(ctx context.Context, r *read) error {
 	d := c.directory()
 	req := r.fetch.Request
 	id := req.GetInput().GetFile().GetId()
 	caches := content.Owners(id, d.Servers(api.Role_ROLE_CACHE, c.region))
 	referred := c.referrals.reorder(id, caches)
-	err, denial, aside := errNoCache, error(nil), error(nil)
+	err, denial, aside, unheard := errNoCache, error(nil), error(nil), error(nil)
 	caches = c.failed.Prefer(c.paces.Prefer(caches, outlier.Slow, func(_, other *api.Node) bool { return !other.GetDraining() }), Patience(d))
 	for i, cache := range caches {
 		before := r.at
@@ -171,7 +172,7 @@ func (c *Client) round(ctx context.Context, r *read) error {
 			return err
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
-		if errors.Is(err, content.ErrAside) {
+		if unheard = err; errors.Is(err, content.ErrAside) {
 			aside = err
 		}
 		if r.at == before && !errors.Is(err, liveness.ErrSlow) || errors.Is(err, liveness.ErrSilent) {
@@ -181,7 +182,16 @@ func (c *Client) round(ctx context.Context, r *read) error {
 			return err
 		}
 	}
+	if denial != nil && unheard != nil && expiresLater(req.GetInput().GetCapability()) {
+		return fmt.Errorf("%w, and another refuses: %s", cmp.Or(aside, unheard), denial.Error())
+	}
 	return cmp.Or(denial, aside, err)
+}
+
+// expiresLater reports whether a token has an end, which by this machine's clock has yet to come.
+func expiresLater(token string) bool {
+	claims, _ := auth.Peek(token) // one that cannot be read has none
+	return claims.GetExpiresMs() > time.Now().UnixMilli()
 }
 
 // read is one Copy, with the bytes [at, end) still to come.
