@@ -160,7 +160,7 @@ func (r *relay) answer(p *poll, resp *api.SyncResponse) {
 	// A new directory may bring a new signing key.
 	if claims.ExpiresMs != 0 && (resp.Directory != nil || time.Until(time.UnixMilli(claims.ExpiresMs)) < sessionLife/2) {
 		renewed := proto.CloneOf(claims)
-		renewed.ExpiresMs = time.Now().Add(sessionLife).UnixMilli()
+		renewed.ExpiresMs = max(claims.ExpiresMs, time.Now().Add(sessionLife).UnixMilli()) // this clock may be behind
 		resp.Session = r.node.Keys.Sign(auth.Relay, renewed)
 	}
 	p.done(resp, nil)
