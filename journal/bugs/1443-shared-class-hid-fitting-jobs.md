@@ -12,4 +12,4 @@
 
 **Cost.** Past 256 classes, a look at each kind of pilot for each job that is read, and up to one more class for each size of pilot; not measured.
 
-**Limit.** By reading: jobs that entered the window for larger pilots keep their class. If all of those leave, and a pilot of a new size just under such jobs comes, a full window of them still hides that user's slightly smaller jobs until a larger pilot returns.
+**Later.** Jobs that had entered the window for larger pilots kept their class's reserve after those left, and so still hid slightly smaller jobs from a pilot of a new size. The sweep now moves such a job to a reserve of its own (`TestJobsForPilotsThatHaveLeftHideNoSmallerOnes`).

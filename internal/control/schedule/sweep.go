@@ -120,6 +120,7 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 	if j.InTask == 0 {
 		s.state.Rewindow(j.Task)
 	}
+	s.state.Refeed(j)
 	s.state.Forgive(j)
 	s.stager.ReviewJob(j)
 	s.place(j)

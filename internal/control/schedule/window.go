@@ -234,9 +234,7 @@ func (s *Scheduler) admit(j *state.Job) {
 	g.Window, t.Waiting = append(g.Window, j), append(t.Waiting, j)
 	j.Sibling, s.jobs[number] = s.jobs[number], j
 	j.CountPriority(1)
-	j.Feed.Windowed++
-	j.Feed.Inputs += len(j.Inputs)
-	g.Requeue(j.Feed)
+	g.CountInFeed(j, 1)
 	g.Rewindow(t)
 	g.Index(j)
 	s.countWaiting(j, 1)
@@ -279,8 +277,6 @@ func (s *Scheduler) drop(j *state.Job) {
 	}
 	j.Sibling = nil
 	j.CountPriority(-1)
-	j.Feed.Windowed--
-	j.Feed.Inputs -= len(j.Inputs)
-	g.Requeue(j.Feed)
+	g.CountInFeed(j, -1)
 	g.Rewindow(t)
 }

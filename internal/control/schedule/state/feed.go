@@ -63,6 +63,25 @@ func (s *Grid) coarse(memory int64) int64 {
 	return rounded
 }
 
+// Refeed moves a job in the window out of a feed that it has shared, if a pilot has come since that fits the feed and not the job.
+// It would take the feed's reserve from those that do fit.
+func (s *Grid) Refeed(j *Job) {
+	c := j.Feed.Class
+	if j.Need.Memory <= c.Slot.Memory || !c.AnyShape(nil, func(sh *Shape) bool { return sh.Slot.Memory < j.Need.Memory }) {
+		return
+	}
+	s.CountInFeed(j, -1)
+	j.Feed = s.Feed(j.Task, spec.Needs{Resources: j.Need.Resources, Tags: c.Tags})
+	s.CountInFeed(j, 1)
+}
+
+// CountInFeed counts a job that enters the window, or with a sign of -1 leaves it.
+func (s *Grid) CountInFeed(j *Job, sign int) {
+	j.Feed.Windowed += sign
+	j.Feed.Inputs += sign * len(j.Inputs)
+	s.Requeue(j.Feed)
+}
+
 // Overfills is the part by which f's next task may pass the window's limit.
 func (f *feed) Overfills() float64 {
 	switch f.backlogs[0].depth {

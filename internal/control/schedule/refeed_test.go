@@ -1,10 +1,6 @@
 package schedule
 
-import (
-	"testing"
-
-	"example.org/tess/internal/platform/bugtest"
-)
+import "testing"
 
 func TestJobsForPilotsThatHaveLeftHideNoSmallerOnes(t *testing.T) {
 	g := newRig(t, Config{Window: 16})
@@ -19,7 +15,11 @@ func TestJobsForPilotsThatHaveLeftHideNoSmallerOnes(t *testing.T) {
 	g.join(Machine{Resources: Resources{Cores: 1, Memory: gib + 1000}, Region: "a"})
 	g.submit(Task{User: "u"}, many(2000, needing(gib+1002))...)
 	g.submit(Task{User: "u"}, many(2000, needing(gib+1000))...)
-	g.Advance(10 * lease)
+	g.Advance(9 * lease)
 	bound := g.match()
-	bugtest.Shows(t, len(bound) == 0, "1443: the jobs that fit the new pilot never enter the window", bound)
+	g.Advance(10 * lease)
+	bound = append(bound, g.match()...)
+	if len(bound) != 1 || bound[0].Memory != gib+1000 {
+		t.Fatalf("the new pilot got %v", bound)
+	}
 }
