@@ -6,7 +6,7 @@
 
 **Cause.** The size of a user's outputs was only in memory. A member that had restarted knew none, and so set no limit. A leader also took the room as ample if it had heard too few stores for a lease. The first sighting was not reproduced.
 
-**Fix.** The size is taken from the user's newest task when the state is opened. A leader binds nothing until it has heard two stores.
+**Fix.** The size is taken from the user's newest tasks and open ones when the state is opened. The newest alone was tried first, but a small task then lifted the limit (`TestASmallTaskBeforeARestartLiftsNoRation`). A leader binds nothing until it has heard two stores.
 
 **Test.** `TestAUsersRationOutlastsTheirTasksAndARestart` shows the first cause. The second has no test.
 

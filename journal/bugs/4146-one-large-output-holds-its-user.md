@@ -1,11 +1,13 @@
-# One large output holds all its user's later jobs, now across restarts too
+# One large output held all its user's later jobs
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the fixes to the stores.
 
-Rank 3, HANG.
+**How it showed.** A user stored one output of 36 MB, which left 18 MB of room. Their `echo` was held, even after a restart.
 
-Trigger: a user stores one output of 36 MB, and 18 MB of room is left (one store is empty). Their `echo` is held. The same bytes as 36 outputs hold nothing.
+**Cause.** The ration allowed no job if the size of the user's last outputs did not fit, whatever the task. Only a commit could lower that size.
 
-Cause: internal/control/ration/ration.go:60 allows no job if the user's last outputs' size does not fit, whatever the task. Only a commit lowers that size, and none can happen. queue/storers.go:57 now restores it at each start. To try: allow one job of a task that has no output yet while left > 0.
+**Fix.** Such a user may run one job at a time, if they have at least 1 MiB left and none of their tasks with jobs to run has outputs that would not fit. Allowing one job in every case was rejected: a task of large outputs would take that turn, and wait at its upload.
 
-Runs: 2 of 2; 0.7.0 and the control pass.
+**Test.** `TestOneLargeOutputHoldsOnlyTasksOfItsLike`, `TestAnOpenTaskOfLargeOutputsGetsNoTrialJob`.
+
+**Cost.** Each sweep goes through the open tasks (not measured). The trial job may hold one slot until there is room. While a task of such outputs has jobs waiting, its user's other tasks wait too, unless it is held or cancelled.

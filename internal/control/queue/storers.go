@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/control/ration"
@@ -32,9 +34,12 @@ func (q *Queue) StoredBytes() (total int64) {
 func (q *Queue) Storers() (users []ration.User) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	largest := q.largestOutputs()
 	for _, who := range q.spenders {
 		if who.unended > 0 || who.by == ByUser && who.account.GetStoredBytes() > 0 {
-			users = append(users, who.storer())
+			u := who.storer()
+			u.Largest = largest[who]
+			users = append(users, u)
 		}
 	}
 	return users
@@ -53,22 +58,42 @@ func (who *spender) noteOutput(bytes int64) {
 	who.output += (bytes - who.output) / weight
 }
 
-// recallOutputs takes the size of each user's outputs from their newest task that has any, or a restart would lift their ration.
+func (p *Progress) meanOutput() int64 { return p.GetStoredBytes() / int64(max(p.GetCommitted(), 1)) }
+
+// largestOutputs returns each user's ration.User.Largest.
+func (q *Queue) largestOutputs() map[*spender]int64 {
+	largest := map[*spender]int64{}
+	for _, t := range q.open {
+		if p := t.progress; p.GetWaiting()+p.GetRunning() > 0 && p.GetCommitted() > 0 {
+			largest[t.owner] = max(largest[t.owner], p.meanOutput())
+		}
+	}
+	return largest
+}
+
+// recallOutputs takes the size of each user's outputs from their newest tasks and their open ones, or a restart would lift their ration.
 func (q *Queue) recallOutputs(r pebble.Reader) error {
+	const enough = 64 // outputs; older ones weigh nothing
+	largest := q.largestOutputs()
 	for _, who := range q.spenders {
 		if who.by != ByUser || who.account.GetStoredBytes() == 0 {
 			continue
 		}
+		var sizes []int64
 		tries := 100
 		err := List(r, who.account.GetName(), 0, func(_ uint64, p *Progress) (bool, error) {
-			if tries--; p.GetCommitted() > 0 {
-				who.output = p.GetStoredBytes() / int64(p.GetCommitted())
+			if tries--; p.meanOutput() > 0 {
+				sizes = append(sizes, slices.Repeat([]int64{p.meanOutput()}, int(min(p.GetCommitted(), enough)))...)
 			}
-			return who.output == 0 && tries > 0, nil
+			return len(sizes) < enough && tries > 0, nil
 		})
 		if err != nil {
 			return err
 		}
+		for _, size := range slices.Backward(sizes) {
+			who.noteOutput(size)
+		}
+		who.output = max(who.output, largest[who])
 	}
 	return nil
 }

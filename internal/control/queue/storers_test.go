@@ -3,6 +3,7 @@ package queue
 import (
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/ration"
 )
 
@@ -16,5 +17,25 @@ func TestAUsersRationOutlastsTheirTasksAndARestart(t *testing.T) {
 			}
 		}
 		m.restart()
+	}
+}
+
+func TestASmallTaskBeforeARestartLiftsNoRation(t *testing.T) {
+	m := newMember(t)
+	id := &api.AttemptID{Task: m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID, Attempt: 1}
+	m.do(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 8e6)}}))
+	finished(m, newInfo("ada", 1))
+	before := m.q.Storer("ada")
+	if m.restart(); m.q.Storer("ada") != before {
+		t.Errorf("%+v has become %+v", before, m.q.Storer("ada"))
+	}
+}
+
+func TestAnOpenTaskOfLargeOutputsGetsNoTrialJob(t *testing.T) {
+	m := newMember(t)
+	id := &api.AttemptID{Task: m.do(submitCommand(&Submit{Info: newInfo("ada", 2), Seal: &Seal{}})).ID, Attempt: 1}
+	m.do(batchCommand(0, bindOp(id, 1), &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 36e6)}}))
+	if got, limited := ration.Room(18e6).Share(m.q.Storers())["ada"]; !limited || got != 0 {
+		t.Errorf("she is limited: %t, to %d jobs", limited, got)
 	}
 }

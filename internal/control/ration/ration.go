@@ -43,6 +43,7 @@ type User struct {
 	Name    string
 	Stored  int64
 	PerJob  int64  // the size of their recent outputs; 0 if that is not known
+	Largest int64  // of the mean outputs of their tasks that have jobs to run; 0 if those have no output yet
 	Unended uint64 // jobs
 }
 
@@ -59,6 +60,9 @@ func (r Room) Share(users []User) map[string]int {
 	for _, u := range users {
 		if left := r.left(u.Stored); left < max(u.PerJob, 1) && u.Stored > 0 { // the stores might refuse one more output
 			jobs[u.Name] = 0
+			if left >= max(u.Largest, smallUpload) { // another task's outputs may be smaller, and only a job of it can tell
+				jobs[u.Name] = 1
+			}
 		} else if u.PerJob > 0 && u.Unended == 0 { // they may submit before the next look
 			jobs[u.Name] = int(min(left/u.PerJob, math.MaxInt32))
 		} else if u.PerJob > 0 && uint64(left/u.PerJob) < u.Unended {

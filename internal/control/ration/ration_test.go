@@ -61,3 +61,11 @@ func TestAReportThatLagsLetsNoMoreIn(t *testing.T) {
 		t.Errorf("one user has stored %d of %d", stored, capacity)
 	}
 }
+
+func TestOneLargeOutputHoldsOnlyTasksOfItsLike(t *testing.T) {
+	for largest, want := range map[int64]int{0: 1, 100: 1, 36e6: 0} {
+		if got, limited := Room(18e6).Share([]User{{Stored: 36e6, PerJob: 36e6, Largest: largest, Unended: 5}})[""]; !limited || got != want {
+			t.Errorf("with an open task whose outputs have %d bytes, the user is limited: %t, to %d jobs", largest, limited, got)
+		}
+	}
+}
