@@ -1,11 +1,13 @@
-# Outputs that overflowed to an unrelated region stay there after the centre has room
+# Outputs that overflowed to an unrelated region stayed there
 
-**Found by** an independent model tester of the stores' fixes. **Open.** This is its report.
+**Found by** an independent model tester of the fixes to the stores.
 
-Rank 2, LOSS.
+**How it showed.** The central stores were nearly full, so one region's outputs committed in another. Long after `rm` had emptied the centre, the check passed, and the loss of that region took 19 of 24 outputs.
 
-Trigger: the central stores reach 87%, so r0's outputs commit on r1's two stores. `rm` empties the centre (0 to 17% used). Twenty leases later the check says ok, and both copies are still in r1. Losing r1 loses 19 of 24 outputs.
+**Cause.** A store looked for such outputs only after a change of the stores or a copy from outside, and took one that found no room as done.
 
-Cause: internal/data/store/strays.go:76 skips a store with no room and returns nil, so :50 marks the pass done. Only a changed view or straySeen starts another, and room is neither. By reading, a pilot's upload from another region does not set straySeen either (only acceptCopy does). The check never names strays. To try: leave the pass undone while a stray remains, set straySeen on uploads, and report them.
+**Fix.** A regional store keeps a list of the objects that have just come, however they came, and of those that could not go home yet. It goes through that once a lease. An output that has no copy in its own region or at the centre fails the check.
 
-Runs: 2 of 2; 0.7.0 has it too (1 of 1); control passes. The control restarts one store of r1, and all 24 go home.
+**Test.** `TestWhatOverflowedIntoARegionGoesHomeWhenThereIsRoom`.
+
+**Cost.** The leader is asked once about each copy that comes to a regional store, in batches. The list has at most 100,000 entries. Neither is measured.

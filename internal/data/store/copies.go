@@ -156,9 +156,6 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	if err := s.keep(r.Context(), id, m, body, mode); err != nil {
 		return nil, err
 	}
-	if auth.Caller(r.Context()).GetRegion() != s.Region {
-		s.straySeen.Store(true)
-	}
 	// The disk may have spoiled an earlier copy, and a store may be about to leave on the strength of this one.
 	if mode != packs.Once {
 		if err := s.disk.Check(id, beat.Watch); err != nil {

@@ -50,6 +50,9 @@ func (s *server) keep(ctx context.Context, id packs.ID, m *parcel.Manifest, file
 		if s.draining() {
 			s.backlog.add(entry{id: id, lack: secondCopy})
 		}
+		if s.Region != placement.Centre {
+			s.guests.note(id, guest{})
+		}
 		s.uploadedBytes.Add(float64(m.Size))
 	}
 	return err

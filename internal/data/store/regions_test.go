@@ -2,12 +2,15 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -113,4 +116,20 @@ func TestWhatBelongsAtTheCentreLeavesARegionThatStoodIn(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWhatOverflowedIntoARegionGoesHomeWhenThereIsRoom(t *testing.T) {
+	t.Parallel()
+	g, _ := withTwoFullStores(t, &node.Node{Name: "a", Region: "r1", Site: "a"}, &node.Node{Name: "b", Region: "r1", Site: "b"})
+	g.deciding(allow)
+	central, regional := g.stores[:2], g.stores[2:]
+	waittest.Until(t, "the surveys", g.surveyed)
+	stored, err := g.put("task/2/0/1/", parceltest.Files{"result": parceltest.Noise("large", 600<<10)}.Parcel(t))
+	check(t, err)
+	reported := func() bool {
+		return slices.ContainsFunc(g.standingOf(regional[0]).GetProblems(), func(p string) bool { return strings.Contains(p, "no copy in their own region") })
+	}
+	waittest.Until(t, "the output is reported", reported)
+	g.logTombstone("task/1/")
+	waittest.Until(t, "it is at the centre alone", func() bool { return slices.Equal(g.holders(stored), central) && !reported() })
 }

@@ -74,6 +74,7 @@ type server struct {
 	leftSite   tally    // bytes sent to stores at other sites
 	ration     ration
 	backlog    backlog
+	guests     guests
 	uploading  uploading
 	partials   partials
 	leaving    leaving
@@ -85,7 +86,6 @@ type server struct {
 
 	surplusSeen atomic.Bool // since the last pass of shedSurplus began
 	surplusOn   sync.Map    // the other stores, by name, that are yet to be told of one
-	straySeen   atomic.Bool // a copy has come from outside its region since the last pass of sendStraysHome began
 	sheddings   atomic.Uint64
 	sparedAt    atomic.Pointer[time.Time] // when a repair was last put off for another store's reserve
 
@@ -108,7 +108,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.racer, s.repairWarnings.Interval = storeclient.NewRacer(s.peers, s.patience), 10*time.Second
-	s.trees.members, s.tickets.rounds = map[string]member{}, map[string]round{}
+	s.trees.members, s.tickets.rounds, s.guests.byID = map[string]member{}, map[string]round{}, map[packs.ID]guest{}
 	s.probes, s.readings, s.tail = newRounds(), newRounds(), tail.Mount(n)
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)
@@ -177,6 +177,9 @@ func (s *server) status() *api.NodeStatus {
 	}
 	if n := lacking[furtherCopy]; n > 0 {
 		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs that have fewer than %d copies", n, placement.Of(s.Directory()).Copies))
+	}
+	if n := s.guests.countExiles(); n > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs that have no copy in their own region or at the centre, since the stores there are full or away", n))
 	}
 	if at := s.sparedAt.Load(); at != nil && time.Since(*at) < 2*s.Directory().Lease() && lacking[secondCopy]+lacking[secondSite]+lacking[furtherCopy] > 0 {
 		status.Problems = append(status.Problems, "its repair waits, since the other stores keep the rest of their room for new outputs: add a store, or free space")
