@@ -3,14 +3,12 @@ package destination
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"example.org/tess/api"
@@ -62,26 +60,36 @@ func TestAMaintenancePageIsNoUploadToS3(t *testing.T) {
 	}
 }
 
+// Each request of a replacement arrives again after it has ended, and after the next.
 func TestALateMoveLeavesTheManifest(t *testing.T) {
 	t.Parallel()
-	held, once := make(chan *http.Request, 1), new(atomic.Bool)
-	url, _ := davServer(t, func(w http.ResponseWriter, r *http.Request) bool {
-		if r.Header.Get("Overwrite") != "T" || once.Swap(true) {
-			return false
+	var mu sync.Mutex
+	var sent []*http.Request
+	url, _ := davServer(t, func(_ http.ResponseWriter, r *http.Request) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if r.Method == "MOVE" || r.Method == http.MethodDelete {
+			sent = append(sent, r.Clone(t.Context()))
 		}
-		held <- r.Clone(t.Context())
-		w.WriteHeader(http.StatusGatewayTimeout)
-		return true
+		return false
 	})
-	f, list := folderAt(t, &api.Destination{Url: url}), Small("list", []byte("new"))
-	check(t, errors.Join(f.Put(t.Context(), Small("list", []byte("old")), false), f.Replace(t.Context(), list, agree), f.Tidy(t.Context())))
-	late := <-held
-	late.RequestURI, late.URL.Scheme, late.URL.Host = "", "http", late.Host
-	resp, err := http.DefaultClient.Do(late)
-	check(t, err)
-	check(t, resp.Body.Close())
-	err = f.Check(t.Context(), list.File)
-	bugtest.Shows(t, errors.Is(err, fs.ErrNotExist), "3115: a late WebDAV MOVE deletes the file that has replaced another", err)
+	f := folderAt(t, &api.Destination{Url: url})
+	check(t, f.Put(t.Context(), Small("list", []byte("old")), false))
+	for _, text := range []string{"new", "old", "newest"} {
+		list := Small("list", []byte(text))
+		check(t, errors.Join(f.Replace(t.Context(), list, agree), f.Tidy(t.Context())))
+		mu.Lock()
+		all := sent
+		mu.Unlock()
+		for _, r := range all {
+			late, err := http.NewRequestWithContext(t.Context(), r.Method, "http://"+r.Host+r.RequestURI, nil)
+			check(t, err)
+			late.Header = r.Header
+			resp, err := http.DefaultClient.Do(late)
+			check(t, err)
+			check(t, errors.Join(resp.Body.Close(), f.Check(t.Context(), list.File)))
+		}
+	}
 }
 
 // beforeMove does something just before each MOVE is sent.

@@ -172,11 +172,7 @@ func (d *webDAV) moveFolder(ctx context.Context, from, to string) error {
 func (d *webDAV) move(ctx context.Context, w write) error {
 	move := d.moveRequest(w.part, w.name)
 	if w.mayReplace != nil {
-		move.header.Set("Overwrite", "T")
-		if err := w.mayReplace(); err != nil {
-			return err
-		}
-		if _, err := d.call(ctx, request{method: http.MethodHead, url: move.url}); err != nil { // some servers delete the target before they miss the source
+		if err := d.makeWay(ctx, w); err != nil {
 			return err
 		}
 	}
@@ -191,11 +187,6 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 			return err
 		}
 	}
-	if w.mayReplace != nil && d.redirects.Load() { // a move replaces only a copy on the data server that has the part
-		if err := d.remove(ctx, w.name); err != nil {
-			return err
-		}
-	}
 	if _, err := d.call(ctx, move); err != nil {
 		return err
 	}
@@ -205,6 +196,33 @@ func (d *webDAV) move(ctx context.Context, w write) error {
 		}
 		time.Sleep(pause)
 	}
+}
+
+// makeWay sees to it that a move can take the name of a file that is to be replaced.
+//
+// A request may arrive long after it was given up, and a server that is told to overwrite may delete the target before it misses the source.
+// So the old file is moved to the first free one of a row of hidden names, and stays there. If that request is late, it finds the name taken.
+// XRootD would ignore that, but its move is one rename.
+func (d *webDAV) makeWay(ctx context.Context, w write) error {
+	var aside string
+	for n := 1; !d.xrootd.Load(); n++ {
+		aside = path.Join(path.Dir(w.name), fmt.Sprintf(".tess-replaced-%d", n))
+		if _, err := d.call(ctx, request{method: http.MethodHead, url: d.url(aside)}); errors.Is(err, fs.ErrNotExist) {
+			break
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := w.mayReplace(); err != nil {
+		return err
+	}
+	_, err := d.call(ctx, request{method: http.MethodHead, url: d.url(w.part)}) // Tidy may have taken it
+	if err == nil && aside != "" {
+		_, err = d.call(ctx, d.moveRequest(w.name, aside))
+	} else if err == nil && d.redirects.Load() { // a move replaces only a copy on the data server that has the part
+		err = d.remove(ctx, w.name)
+	}
+	return err
 }
 
 func (d *webDAV) remove(ctx context.Context, name string) error {
