@@ -31,6 +31,7 @@ const (
 	Survey_STEP_LOOK        Survey_Step = 2
 	Survey_STEP_CONFIRM     Survey_Step = 3 // make the mark of it
 	Survey_STEP_DISCARD     Survey_Step = 4
+	Survey_STEP_MOUNTS      Survey_Step = 5 // only exchange what is remembered of mounts
 )
 
 // Enum value maps for Survey_Step.
@@ -41,6 +42,7 @@ var (
 		2: "STEP_LOOK",
 		3: "STEP_CONFIRM",
 		4: "STEP_DISCARD",
+		5: "STEP_MOUNTS",
 	}
 	Survey_Step_value = map[string]int32{
 		"STEP_UNSPECIFIED": 0,
@@ -48,6 +50,7 @@ var (
 		"STEP_LOOK":        2,
 		"STEP_CONFIRM":     3,
 		"STEP_DISCARD":     4,
+		"STEP_MOUNTS":      5,
 	}
 )
 
@@ -280,7 +283,7 @@ type DeliveryStatus struct {
 	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"` // why it has stopped, or is delayed
 	DropsCopies   bool                   `protobuf:"varint,6,opt,name=drops_copies,json=dropsCopies,proto3" json:"drops_copies,omitempty"`
-	Removed       uint32                 `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"` // further jobs, which the folder lacks because their outputs had been removed
+	Removed       uint32                 `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"` // further jobs, if it has stopped only because their outputs had been removed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -959,6 +962,7 @@ type DeliveryOrder struct {
 	Retried       bool                   `protobuf:"varint,8,opt,name=retried,proto3" json:"retried,omitempty"`                         // so an earlier manifest may have as many jobs
 	TopMarked     bool                   `protobuf:"varint,9,opt,name=top_marked,json=topMarked,proto3" json:"top_marked,omitempty"`    // a claim at a folder on the stores' machines needs the mark at the destination's top
 	Survey        *Survey                `protobuf:"bytes,10,opt,name=survey,proto3" json:"survey,omitempty"`                           // if set, the order is only this
+	Mounts        []string               `protobuf:"bytes,11,rep,name=mounts,proto3" json:"mounts,omitempty"`                           // folders, from the destination's top, at which some store has seen a disk mounted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1063,6 +1067,13 @@ func (x *DeliveryOrder) GetSurvey() *Survey {
 	return nil
 }
 
+func (x *DeliveryOrder) GetMounts() []string {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
+}
+
 // Survey is one step in finding out whether the stores see the same folder at a destination's path, which then gets a mark.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1122,6 +1133,8 @@ type TopView struct {
 	Probed        bool                   `protobuf:"varint,1,opt,name=probed,proto3" json:"probed,omitempty"`
 	WasMarked     bool                   `protobuf:"varint,2,opt,name=was_marked,json=wasMarked,proto3" json:"was_marked,omitempty"` // the store sees the mark there, or once did
 	Used          bool                   `protobuf:"varint,3,opt,name=used,proto3" json:"used,omitempty"`                            // it holds more than the grid's own hidden files
+	HasFolders    bool                   `protobuf:"varint,4,opt,name=has_folders,json=hasFolders,proto3" json:"has_folders,omitempty"`
+	Moved         bool                   `protobuf:"varint,5,opt,name=moved,proto3" json:"moved,omitempty"` // the store has seen the mark of a destination of this name, perhaps at another path
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1186,20 @@ func (x *TopView) GetWasMarked() bool {
 func (x *TopView) GetUsed() bool {
 	if x != nil {
 		return x.Used
+	}
+	return false
+}
+
+func (x *TopView) GetHasFolders() bool {
+	if x != nil {
+		return x.HasFolders
+	}
+	return false
+}
+
+func (x *TopView) GetMoved() bool {
+	if x != nil {
+		return x.Moved
 	}
 	return false
 }
@@ -1243,6 +1270,7 @@ type DeliveryResult struct {
 	Consigned     []*Consigned           `protobuf:"bytes,2,rep,name=consigned,proto3" json:"consigned,omitempty"`    // otherwise, for each consignment
 	Top           *TopView               `protobuf:"bytes,3,opt,name=top,proto3" json:"top,omitempty"`                // of a survey
 	Removed       *uint32                `protobuf:"varint,4,opt,name=removed,proto3,oneof" json:"removed,omitempty"` // jobs that the folder's manifest lacks because their outputs have been removed
+	Mounts        []string               `protobuf:"bytes,5,rep,name=mounts,proto3" json:"mounts,omitempty"`          // of a claim or a survey: as in the order, all that the store remembers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1303,6 +1331,13 @@ func (x *DeliveryResult) GetRemoved() uint32 {
 		return *x.Removed
 	}
 	return 0
+}
+
+func (x *DeliveryResult) GetMounts() []string {
+	if x != nil {
+		return x.Mounts
+	}
+	return nil
 }
 
 type Consigned struct {
@@ -1492,7 +1527,7 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\vdestination\x18\x01 \x01(\tR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x126\n" +
 	"\vconsignment\x18\x03 \x01(\v2\x14.tess.v1.ConsignmentR\vconsignment\x12\x12\n" +
-	"\x04task\x18\x04 \x01(\x04R\x04task\"\xe5\x02\n" +
+	"\x04task\x18\x04 \x01(\x04R\x04task\"\xfd\x02\n" +
 	"\rDeliveryOrder\x126\n" +
 	"\vdestination\x18\x01 \x01(\v2\x14.tess.v1.DestinationR\vdestination\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1506,30 +1541,36 @@ const file_api_delivery_proto_rawDesc = "" +
 	"\n" +
 	"top_marked\x18\t \x01(\bR\ttopMarked\x12'\n" +
 	"\x06survey\x18\n" +
-	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\"\xa7\x01\n" +
+	" \x01(\v2\x0f.tess.v1.SurveyR\x06survey\x12\x16\n" +
+	"\x06mounts\x18\v \x03(\tR\x06mounts\"\xb8\x01\n" +
 	"\x06Survey\x12(\n" +
 	"\x04step\x18\x01 \x01(\x0e2\x14.tess.v1.Survey.StepR\x04step\x12\x14\n" +
-	"\x05probe\x18\x02 \x01(\tR\x05probe\"]\n" +
+	"\x05probe\x18\x02 \x01(\tR\x05probe\"n\n" +
 	"\x04Step\x12\x14\n" +
 	"\x10STEP_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bSTEP_PUT\x10\x01\x12\r\n" +
 	"\tSTEP_LOOK\x10\x02\x12\x10\n" +
 	"\fSTEP_CONFIRM\x10\x03\x12\x10\n" +
-	"\fSTEP_DISCARD\x10\x04\"T\n" +
+	"\fSTEP_DISCARD\x10\x04\x12\x0f\n" +
+	"\vSTEP_MOUNTS\x10\x05\"\x8b\x01\n" +
 	"\aTopView\x12\x16\n" +
 	"\x06probed\x18\x01 \x01(\bR\x06probed\x12\x1d\n" +
 	"\n" +
 	"was_marked\x18\x02 \x01(\bR\twasMarked\x12\x12\n" +
-	"\x04used\x18\x03 \x01(\bR\x04used\"n\n" +
+	"\x04used\x18\x03 \x01(\bR\x04used\x12\x1f\n" +
+	"\vhas_folders\x18\x04 \x01(\bR\n" +
+	"hasFolders\x12\x14\n" +
+	"\x05moved\x18\x05 \x01(\bR\x05moved\"n\n" +
 	"\vConsignment\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1c\n" +
 	"\tsubfolder\x18\x02 \x01(\tR\tsubfolder\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\tR\aholders\"\xb7\x01\n" +
+	"\aholders\x18\x03 \x03(\tR\aholders\"\xcf\x01\n" +
 	"\x0eDeliveryResult\x12$\n" +
 	"\x05hitch\x18\x01 \x01(\v2\x0e.tess.v1.HitchR\x05hitch\x120\n" +
 	"\tconsigned\x18\x02 \x03(\v2\x12.tess.v1.ConsignedR\tconsigned\x12\"\n" +
 	"\x03top\x18\x03 \x01(\v2\x10.tess.v1.TopViewR\x03top\x12\x1d\n" +
-	"\aremoved\x18\x04 \x01(\rH\x00R\aremoved\x88\x01\x01B\n" +
+	"\aremoved\x18\x04 \x01(\rH\x00R\aremoved\x88\x01\x01\x12\x16\n" +
+	"\x06mounts\x18\x05 \x03(\tR\x06mountsB\n" +
 	"\n" +
 	"\b_removed\"j\n" +
 	"\tConsigned\x12$\n" +

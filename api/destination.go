@@ -106,12 +106,12 @@ func (d *DeliveryStatus) Describe(task uint64) string {
 		jobs = "1 job"
 	}
 	switch {
+	case d.GetRemoved() > 0:
+		return fmt.Sprintf("%s delivered to %s, which lacks %d whose outputs had been removed", jobs, d.GetTo(), d.GetRemoved())
 	case d.GetState() == DeliveryStopped:
 		return fmt.Sprintf("delivery to %s has stopped after %s: %s; `tess export %d %[1]s` goes on, or with --cancel gives it up", d.GetTo(), jobs, d.GetReason(), task)
 	case d.GetReason() != "":
 		return fmt.Sprintf("delivery to %s is delayed after %s: %s", d.GetTo(), jobs, d.GetReason())
-	case d.GetState() == DeliveryDone && d.GetRemoved() > 0:
-		return fmt.Sprintf("%s delivered to %s, which lacks %d whose outputs had been removed", jobs, d.GetTo(), d.GetRemoved())
 	case d.GetState() == DeliveryDone:
 		return fmt.Sprintf("%s delivered to %s", jobs, d.GetTo())
 	}
@@ -168,4 +168,9 @@ func (s *TaskStatus) DescribeKeeping() (lines []string) {
 		lines = append(lines, s.GetExpiry().Describe(s.GetTask()))
 	}
 	return lines
+}
+
+// JoinMounts returns a new, sorted list of all that some lists of DeliveryOrder.Mounts name.
+func JoinMounts(lists ...[]string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(lists...))))
 }

@@ -16,7 +16,7 @@ var ErrUndelivered = errors.New("not delivered")
 func undelivered(s *api.TaskStatus, deliveries ...*api.DeliveryStatus) error {
 	for _, d := range deliveries {
 		kind := ErrUndelivered
-		if d.GetState() == api.DeliveryDone && d.GetRemoved() > 0 {
+		if d.GetRemoved() > 0 {
 			kind = ErrIncomplete
 		} else if d.GetState() != api.DeliveryStopped {
 			continue

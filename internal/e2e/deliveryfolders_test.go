@@ -3,6 +3,7 @@ package e2e
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"example.org/tess/api"
@@ -23,6 +24,52 @@ func TestNothingIsDeliveredUnderAnEmptyMountPoint(t *testing.T) {
 	g.likeGet(task, "second")
 }
 
+// memories lists the files in which the stores note the marks that they have seen.
+func (g *depot) memories() (files []string) {
+	must(0, filepath.WalkDir(g.Dir, func(name string, _ os.DirEntry, _ error) error { // other files come and go
+		if is, _ := filepath.Match("destination-*", filepath.Base(name)); is {
+			files = append(files, name)
+		}
+		return nil
+	}))
+	return files
+}
+
+func TestAnEmptyTopIsNotMarkedIfTheLogHasDeliveriesThere(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 2)
+	g.submit(someFiles, "--wait", "--deliver", "disk:first")
+	for _, mark := range append(g.memories(), g.disk+"/"+api.TopMark) { // as a release without marks leaves it
+		must(0, os.Remove(mark))
+	}
+	must(0, errors.Join(os.Rename(g.disk, g.disk+".away"), os.Mkdir(g.disk, 0o777)))
+	task := g.submit(someFiles, "--deliver", "disk:second")
+	g.comesToSay("not mounted", "why", task)
+	must(0, errors.Join(os.Remove(g.disk), os.Rename(g.disk+".away", g.disk)))
+	g.Run("wait", task)
+	g.likeGet(task, "second")
+
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url = t.TempDir() }) // a move to an empty folder needs no mark from the operator
+	g.submit(someFiles, "--wait", "--deliver", "disk:third")
+}
+
+func TestAMountPointThatOneStoreRemembersHoldsForAll(t *testing.T) {
+	t.Parallel()
+	g := startDepot(t, 3)
+	g.submit(someFiles, "--wait", "--deliver", "disk:first")
+	g.amend(func(l *api.Layout) { l.Destinations[0].Url, l.Destinations[0].Stores = g.disk+"/", []string{"store-1"} }) // the leader has yet to ask about this url
+	for _, file := range g.memories() {
+		if string(must(os.ReadFile(file))) == g.disk && filepath.Base(filepath.Dir(file)) == "store-0" {
+			must(0, os.WriteFile(file+"-mounts", []byte("group/all"), 0o600))
+		}
+	}
+	task := g.submit(someFiles, "--deliver", "disk:/group/all/second")
+	g.comesToSay("group/all is not mounted", "why", task)
+	g.submit(someFiles, "--wait", "--deliver", "disk:/group/other/third")
+	must(0, os.MkdirAll(g.disk+"/group/all/earlier", 0o777))
+	g.Run("wait", task)
+}
+
 func TestExportVouchesOnlyForWhatTheFolderHolds(t *testing.T) {
 	t.Parallel()
 	g := startDepot(t, 2)
@@ -35,8 +82,12 @@ func TestExportVouchesOnlyForWhatTheFolderHolds(t *testing.T) {
 	g.Run("rm", task+".1")
 	g.says(0, "Exported 3 jobs", "export", task, "disk:whole")
 	g.says(1, "2 jobs delivered to disk:/short, which lacks 1", "export", task, "disk:short")
+	if s := must(g.Admin.Tasks.Status(t.Context(), &api.StatusRequest{Task: 1})); s.Delivery("disk:/short").GetState() != api.DeliveryStopped {
+		t.Errorf("a client that knows only the state is told %v", s.GetDeliveries())
+	}
 	must(0, os.Remove(g.disk+"/whole/1/run"))
 	g.says(1, "2 jobs delivered to disk:/whole, which lacks 1", "export", task, "disk:whole")
+	g.Run("rm", task)
 }
 
 func TestTheWayToOnlyCopiesCannotBeRemoved(t *testing.T) {

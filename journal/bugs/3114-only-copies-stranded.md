@@ -6,8 +6,9 @@
 
 **Cause.** No change to the directory asked which destinations had only copies.
 
-**Fix.** A change is refused if it leaves such a destination without its name, or without a store that stays.
+**Fix.** A change is refused if it leaves such a destination without its name, or without a store that stays. A task that has ended with no output does not count.
+A new `url` is refused if the stores find such a folder at the old one and not at the new, or find none at the new.
 
-**Test.** `TestTheWayToOnlyCopiesCannotBeRemoved`
+**Test.** `TestTheWayToOnlyCopiesCannotBeRemoved`, `TestOnlyCopiesAreNotLeftBehindByANewURL`, `TestATaskThatEndedWithNoOutputHoldsNoDestination`
 
-**Cost.** A change that loses a destination reads every task's progress (not measured). Left: a changed `url` is believed, since storage may really move.
+**Cost.** A change that loses a destination reads every task's progress (not measured). A new `url` waits for the marks of up to 256 folders to be read. Their outputs are not read.

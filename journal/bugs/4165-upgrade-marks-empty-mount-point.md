@@ -1,9 +1,13 @@
-# After an upgrade from 0.7.0, a first delivery goes under an empty mount point and drops its copies, and the real destination is then refused.
+# After an upgrade, an empty mount point was marked as a destination's top
 
-**Found by** an independent model tester of the fixes to access and deliveries. **Open.** This is its report.
+**Found by** an independent model tester of the fixes to access and deliveries.
 
-- Rank 2, LOSS. On 59d4450a. The loss is 3104 left open after an upgrade (it is near the journal's "Left", but these stores have seen the folder mounted); the stall afterwards comes from the fix (61e8a9e2).
-- Trigger: 0.7.0 has delivered to a folder destination. The upgraded grid makes its first new delivery while that disk is not mounted, as after a reboot. The empty mount point gets the mark, `wait` exits 0, and the copies are dropped. Once the disk is mounted, `get` fails, and all new deliveries wait since the real folder 'lacks the mark that it has had'. The files lie hidden under the mount, and so does the mark, so by reading every later unmount is believed too.
-- Cause: internal/control/delivery/survey.go:30 marks an empty top that all stores agree on, though the log has claimed deliveries to that destination. To try: if it has any, mark only a top that is not empty, or that shows one of their `.tess-task`.
-- Runs: 2 of 2. The control passes. Needs root and TESS_07.
-- Script: `4165-upgrade-marks-empty-mount-point.py`
+**How it showed.** Release 0.7.0 had delivered to a folder. The upgraded grid made its first delivery while that disk was not mounted. `wait` exited 0 and the copies were dropped. Once the disk was mounted, `get` failed, and the real folder was refused for lack of the mark.
+
+**Cause.** The fix of 3104 marked any top that the stores agreed on, though the log had deliveries there.
+
+**Fix.** If the log has a delivery to the destination, a top with no folder in it is not marked. Stores also remember the names of the destinations whose marks they have seen, so a marked destination can still be given a new, empty folder.
+
+**Test.** `TestAnEmptyTopIsNotMarkedIfTheLogHasDeliveriesThere`.
+
+**Cost.** Marking a top reads the tasks' records (not measured). An operator who empties or moves a destination between the upgrade and its next delivery must make the mark. If every task that was delivered there has been removed, the top cannot be told from a new one.

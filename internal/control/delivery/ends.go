@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"os"
+	"path"
 	"slices"
 	"sync"
 
@@ -31,13 +32,20 @@ func (f *flow) claim() error {
 	if err != nil {
 		return err
 	}
-	to, do := order.GetDestination(), func(store string) error {
+	to := order.GetDestination()
+	if path.IsAbs(to.GetUrl()) {
+		order.Mounts = f.p.mountsOf(to, nil)
+	}
+	do := func(store string) error {
 		result, err := f.p.ask(f.ctx, store, order, nil)
 		if result.GetHitch().GetUnmarked() {
 			doubt := f.p.markTop(f.ctx, order.GetDestination(), store)
 			if result, err = f.p.ask(f.ctx, store, order, nil); result.GetHitch().GetUnmarked() { // another flow may have had it marked
 				return cmp.Or(doubt, err)
 			}
+		}
+		if len(result.GetMounts()) > len(order.GetMounts()) {
+			order.Mounts = f.p.mountsOf(to, result.GetMounts())
 		}
 		return err
 	}

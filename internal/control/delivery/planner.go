@@ -44,6 +44,7 @@ type planner struct {
 
 	described atomic.Int64 // bytes, in all flows
 	manifests *semaphore.Weighted
+	mounts    sync.Map // by a destination's path
 }
 
 // Lead delivers, and expires, until ctx, that of one leadership, ends.

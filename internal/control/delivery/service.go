@@ -226,7 +226,7 @@ func (svc *Service) Whereabouts(ctx context.Context, req *api.WhereaboutsRequest
 func CheckRemoval(r pebble.Reader, task *queue.View) error {
 	s, err := queue.Status(r, task.ID, task.Progress)
 	for _, d := range s.GetDeliveries() {
-		if s.GetCommitted() > 0 && (d.GetState() == api.DeliveryCopying || d.GetState() == api.DeliveryStopped) {
+		if s.GetCommitted() > 0 && (d.GetState() == api.DeliveryCopying || d.GetState() == api.DeliveryStopped && d.GetRemoved() == 0) {
 			return record.Refuse(record.ErrTooEarly, "task %d has not all been delivered to %s: see `tess why %[1]d`, or add --force", task.ID, d.GetTo())
 		}
 	}

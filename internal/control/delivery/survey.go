@@ -9,7 +9,10 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 )
 
 // markTop has a store mark the top of a destination at which it has seen no mark, unless that may be an empty mount point.
@@ -21,9 +24,29 @@ func (svc *Service) markTop(ctx context.Context, to *api.Destination, store stri
 			others = append(others, n.GetName())
 		}
 	}
-	return survey(to, store, others, func(store string, step api.Survey_Step) (*api.TopView, error) {
+	var delivered bool
+	if err := svc.eachClaimed(func(d *queue.Delivery) bool {
+		delivered = d.GetDestination() == to.GetName()
+		return !delivered
+	}); err != nil {
+		return err
+	}
+	return survey(to, delivered, store, others, func(store string, step api.Survey_Step) (*api.TopView, error) {
 		result, err := svc.ask(ctx, store, &api.DeliveryOrder{Destination: to, Survey: &api.Survey{Step: step, Probe: probe}}, nil)
 		return result.GetTop(), err
+	})
+}
+
+// eachClaimed calls more with the deliveries that have marked their folders, newest first, until it returns false.
+func (svc *Service) eachClaimed(more func(*queue.Delivery) bool) error {
+	return svc.Front.Log.View(func(r pebble.Reader) error {
+		return queue.List(r, "", 0, func(task uint64, p *queue.Progress) (bool, error) {
+			if p.GetDeliveries() == 0 {
+				return true, nil
+			}
+			all, err := queue.Deliveries(r, task)
+			return !slices.ContainsFunc(all, func(d *queue.Delivery) bool { return d.GetClaimed() && !more(d) }), err
+		})
 	})
 }
 
@@ -37,7 +60,8 @@ func hasAnotherThere(l *api.Layout, to *api.Destination, store string) bool {
 
 // survey makes the mark only if no store has ever seen one, and most of those that have a folder at that path see this store's.
 // A store that may not use the destination may well have some other folder there, so it counts only against one that is empty.
-func survey(to *api.Destination, store string, others []string, ask func(store string, step api.Survey_Step) (*api.TopView, error)) error {
+// delivered says that the log has deliveries to the destination, which a release without marks may have made.
+func survey(to *api.Destination, delivered bool, store string, others []string, ask func(store string, step api.Survey_Step) (*api.TopView, error)) error {
 	doubt := func(why string) error {
 		return fmt.Errorf("%s: %s %s, as if its disk were not mounted: mount it, or if it is the right folder, make the file %s in it", store, to.GetUrl(), why, api.TopMark)
 	}
@@ -58,6 +82,8 @@ func survey(to *api.Destination, store string, others []string, ask func(store s
 	}
 	if look(); len(only(views, (*api.TopView).GetWasMarked)) > 0 {
 		return doubt(lost)
+	} else if delivered && !own.GetHasFolders() && !own.GetMoved() && len(only(views, (*api.TopView).GetMoved)) == 0 {
+		return doubt("has none of the folders that have been delivered to " + to.GetName())
 	} else if _, err := ask(store, api.Survey_STEP_PUT); err != nil {
 		return doubt(fmt.Sprintf("cannot be marked (%v)", err))
 	}

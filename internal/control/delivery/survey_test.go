@@ -23,7 +23,7 @@ func TestATopIsMarkedOnlyIfTheStoresAgreeOnIt(t *testing.T) {
 		if c.alone {
 			to.Stores = []string{"0"}
 		}
-		err := survey(to, "0", []string{"1", "2"}[:len(c.sees)-1], func(store string, step api.Survey_Step) (*api.TopView, error) {
+		err := survey(to, false, "0", []string{"1", "2"}[:len(c.sees)-1], func(store string, step api.Survey_Step) (*api.TopView, error) {
 			folder := folders[c.sees[store[0]-'0']]
 			if folder == nil {
 				return nil, fs.ErrNotExist

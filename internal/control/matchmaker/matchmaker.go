@@ -116,6 +116,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
+	members.MayMoveDestination = users.MayMoveDestination
 	path, h = users.Datasets.Replicas()
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &datasets.Stranded{Service: users.Datasets}

@@ -141,10 +141,12 @@ func (all *Statuses) addDeliveries(s *api.TaskStatus, p *Progress) error {
 	deliveries, err := Deliveries(all.r, s.GetTask())
 	for _, d := range deliveries {
 		removed := min(d.GetRemoved(), d.GetJobs())
-		status := &api.DeliveryStatus{To: d.To(), Delivered: d.GetJobs() - removed, Removed: removed, Bytes: d.GetBytes(), Reason: d.GetStopped(), DropsCopies: d.GetDropCopies()}
+		status := &api.DeliveryStatus{To: d.To(), Delivered: d.GetJobs() - removed, Bytes: d.GetBytes(), Reason: d.GetStopped(), DropsCopies: d.GetDropCopies()}
 		switch {
 		case d.GetStopped() != "":
 			status.State = api.DeliveryStopped
+		case d.GetClosed() && removed > 0: // it is not done, for a client that knows only the state
+			status.State, status.Removed, status.Reason = api.DeliveryStopped, removed, fmt.Sprintf("the folder lacks %d whose outputs had been removed", removed)
 		case d.GetClosed():
 			status.State = api.DeliveryDone
 		case d.GetJobs() < s.GetCommitted() || HasEnded(s):

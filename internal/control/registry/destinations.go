@@ -1,14 +1,29 @@
 package registry
 
 import (
+	"context"
 	"fmt"
 	"slices"
 
+	"connectrpc.com/connect"
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 )
+
+// checkMoves comes before a change, and not within it, since it waits for storage outside the grid.
+func (s *Service) checkMoves(ctx context.Context, next *api.Layout) error {
+	state, err := s.latest(ctx)
+	for _, to := range next.GetDestinations() {
+		if from := state.GetDirectory().Destination(to.GetName()); from != nil && from.GetUrl() != to.GetUrl() && s.MayMoveDestination != nil {
+			if err := s.MayMoveDestination(ctx, from, to); err != nil {
+				return connect.NewError(connect.CodeFailedPrecondition, err)
+			}
+		}
+	}
+	return err
+}
 
 // keepsOnlyCopies refuses a change after which no store that stays could read a destination that some task drops its copies to.
 func (s *Service) keepsOnlyCopies(before, after *api.Directory, leaving string) error {
@@ -31,6 +46,9 @@ func (s *Service) keepsOnlyCopies(before, after *api.Directory, leaving string) 
 				return false, err
 			}
 			if d := v.Info.GetDelivery(); d.GetDropCopies() && stranded[d.GetDestination()] {
+				if s, err := queue.Status(r, task, p); err != nil || queue.HasEnded(s) && s.GetCommitted() == 0 {
+					return true, err
+				}
 				return false, fmt.Errorf("%s has the only copy of the outputs of task %d, and no store would be left to read it: "+
 					"keep that destination's name, with a store that stays, or first remove such tasks", d.To(), task)
 			}

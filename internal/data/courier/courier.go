@@ -1,5 +1,5 @@
 // Package courier is the part of a store that copies objects to destinations, on the leader's orders, and reads them back from there.
-// It keeps nothing on disk, and any order may be repeated.
+// It keeps only what it has seen of destinations' disks, and any order may be repeated.
 package courier
 
 import (
@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,8 @@ type Courier struct {
 	peers     *liveness.Client
 	leader    api.OutputsClient
 	delivered prometheus.Counter
+
+	remembering sync.Mutex // mounts
 
 	mu       sync.Mutex
 	opened   map[string]*opened // by name
@@ -126,15 +129,18 @@ func (c *Courier) Deliver(r *http.Request, beat *liveness.Heartbeat) ([]byte, er
 	if err := protodelim.UnmarshalFrom(body, t.order); err != nil {
 		return nil, err
 	}
-	if t.order.GetSurvey() != nil {
+	if t.order.GetSurvey().GetStep() == api.Survey_STEP_MOUNTS {
+		return proto.Marshal(&api.DeliveryResult{Mounts: c.rememberMounts(t.order.GetDestination().GetUrl(), t.order.GetMounts())})
+	} else if t.order.GetSurvey() != nil {
 		view, err := c.survey(r.Context(), t.order)
 		return proto.Marshal(&api.DeliveryResult{Top: view, Hitch: hitch(err)})
 	}
+	t.mounts.Store(new([]string))
 	consigned, err := t.run(r.Context(), body)
 	if t.markSeen { // a disk may have been unmounted meanwhile, and a maintenance page differs from every file
 		err = cmp.Or(t.checkMark(r.Context()), err)
 	}
-	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed})
+	return proto.Marshal(&api.DeliveryResult{Consigned: consigned, Hitch: hitch(err), Removed: t.removed, Mounts: *t.mounts.Load()})
 }
 
 func hitch(err error) *api.Hitch {
@@ -156,7 +162,8 @@ type trip struct {
 	folder   *destination.Folder // nil if objects are only described
 	moved    func()
 	markSeen bool
-	removed  *uint32 // as in api.DeliveryResult
+	removed  *uint32                  // as in api.DeliveryResult
+	mounts   atomic.Pointer[[]string] // likewise; a look that has been given up may yet set it
 }
 
 func (t *trip) run(ctx context.Context, rest io.Reader) ([]*api.Consigned, error) {
@@ -220,7 +227,9 @@ func (t *trip) checkMark(ctx context.Context) (err error) {
 // checkFree refuses to begin a folder under an empty mount point, or one with files that would pass for the task's.
 func (t *trip) checkFree(ctx context.Context) error {
 	if top := t.order.GetDestination().GetUrl(); t.order.GetTopMarked() && path.IsAbs(top) {
-		if err := t.checkTop(top); err != nil {
+		if err := t.checkTop(t.order.GetDestination()); err != nil {
+			return err
+		} else if err := t.checkMounts(top); err != nil {
 			return err
 		}
 	}

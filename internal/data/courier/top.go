@@ -19,22 +19,27 @@ import (
 
 var errUnmarked = errors.New("the destination has no " + api.TopMark)
 
-func (c *Courier) memoryOf(top string) string {
-	return filepath.Join(c.node.Dir, fmt.Sprintf("destination-%.8x", sha256.Sum256([]byte(filepath.Clean(top)))))
+// memoryOf names the file that says that the store has seen the mark of a destination, given its path or its name.
+func (c *Courier) memoryOf(key string) string {
+	return filepath.Join(c.node.Dir, fmt.Sprintf("destination-%.8x", sha256.Sum256([]byte(filepath.Clean(key)))))
 }
 
 // checkTop fails with errUnmarked if the top is there, and has no mark.
-func (c *Courier) checkTop(top string) error {
-	if _, err := os.Stat(filepath.Join(top, api.TopMark)); errors.Is(err, fs.ErrNotExist) {
+func (c *Courier) checkTop(to *api.Destination) error {
+	_, err := os.Stat(filepath.Join(to.GetUrl(), api.TopMark))
+	if errors.Is(err, fs.ErrNotExist) {
 		return errUnmarked
-	} else if err != nil || c.remembers(top) {
-		return err
 	}
-	return durable.WriteFile(c.memoryOf(top), []byte(top), 0o600)
+	for _, key := range []string{to.GetUrl(), to.GetName()} {
+		if err == nil && !c.remembers(key) {
+			err = durable.WriteFile(c.memoryOf(key), []byte(key), 0o600)
+		}
+	}
+	return err
 }
 
-func (c *Courier) remembers(top string) bool {
-	_, err := os.Stat(c.memoryOf(top))
+func (c *Courier) remembers(key string) bool {
+	_, err := os.Stat(c.memoryOf(key))
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
@@ -51,7 +56,7 @@ func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.To
 		case api.Survey_STEP_PUT:
 			return durable.WriteFile(probe, []byte("tess delivers here only while it sees this file.\n"), 0o644)
 		case api.Survey_STEP_CONFIRM:
-			return errors.Join(durable.Rename(probe, filepath.Join(top, api.TopMark)), c.checkTop(top))
+			return errors.Join(durable.Rename(probe, filepath.Join(top, api.TopMark)), c.checkTop(d.cfg))
 		case api.Survey_STEP_DISCARD:
 			return os.Remove(probe)
 		default:
@@ -59,8 +64,9 @@ func (c *Courier) survey(ctx context.Context, order *api.DeliveryOrder) (*api.To
 			for _, e := range entries {
 				view.Probed = view.GetProbed() || e.Name() == filepath.Base(probe)
 				view.Used = view.GetUsed() || !strings.Contains(e.Name(), api.TopMark) // a probe that is being written has a prefix too
+				view.HasFolders = view.GetHasFolders() || e.IsDir()
 			}
-			view.WasMarked = c.checkTop(top) == nil || c.remembers(top)
+			view.WasMarked, view.Moved = c.checkTop(d.cfg) == nil || c.remembers(top), c.remembers(d.cfg.GetName())
 			return err
 		}
 	})
