@@ -837,6 +837,7 @@ type Held struct {
 	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                                  // so far
 	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                            // it has saved, would save again and leave if asked, and has not been asked
 	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"`       // the end_step of the last Trim that it has heard, whatever it could give up
+	LoadsSave     bool                   `protobuf:"varint,430,opt,name=loads_save,json=loadsSave,proto3" json:"loads_save,omitempty"`      // it is looking for its job's last save, or fetching that
 	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                // it cannot end while its pilot's trouble lasts
 	ResultBytes   int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"` // of the outputs that it is storing, once its program has succeeded
 	UnsentBytes   int64                  `protobuf:"varint,42,opt,name=unsent_bytes,json=unsentBytes,proto3" json:"unsent_bytes,omitempty"` // of result_bytes, those that have yet to leave the machine
@@ -908,6 +909,13 @@ func (x *Held) GetTrimmedTo() uint32 {
 		return x.TrimmedTo
 	}
 	return 0
+}
+
+func (x *Held) GetLoadsSave() bool {
+	if x != nil {
+		return x.LoadsSave
+	}
+	return false
 }
 
 func (x *Held) GetStuck() bool {
@@ -2832,6 +2840,7 @@ type Resume struct {
 	Oldest         uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                                        // in the first of a list: saves of attempts before this one are of a history that a restore dropped
 	SavedS         float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                         // the run time that the save with that serial covers
 	Handout        uint64                 `protobuf:"fixed64,47,opt,name=handout,proto3" json:"handout,omitempty"`                                    // its saves are filed apart. Such an entry is a list by itself, and a list counts only if none before it has a save.
+	RanOn          bool                   `protobuf:"varint,431,opt,name=ran_on,json=ranOn,proto3" json:"ran_on,omitempty"`                           // it may have run on after it was given up, and saved more than the attempts after it
 	ForkCapability string                 `protobuf:"bytes,430,opt,name=fork_capability,json=forkCapability,proto3" json:"fork_capability,omitempty"` // set for a racer's saves, which are filed apart
 	WaitedS        float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"`                      // in the first of a list: how long earlier attempts may have waited for the last save
 	Heard          []string               `protobuf:"bytes,7,rep,name=heard,proto3" json:"heard,omitempty"`                                           // in the first of a list: addresses of servers that are up. If it may lie with one that the pilot cannot reach, the job is given back.
@@ -2909,6 +2918,13 @@ func (x *Resume) GetHandout() uint64 {
 		return x.Handout
 	}
 	return 0
+}
+
+func (x *Resume) GetRanOn() bool {
+	if x != nil {
+		return x.RanOn
+	}
+	return false
 }
 
 func (x *Resume) GetForkCapability() string {
@@ -3479,7 +3495,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11output_capability\x18\x04 \x01(\tR\x10outputCapability\"Z\n" +
 	"\x06Lesson\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12,\n" +
-	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\x90\x03\n" +
+	"\acolumns\x18\x02 \x01(\v2\x12.tess.v1.SelectionR\acolumns\"\xb0\x03\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -3487,7 +3503,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\amovable\x18\n" +
 	" \x01(\bR\amovable\x12\x1d\n" +
 	"\n" +
-	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x14\n" +
+	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x1e\n" +
+	"\n" +
+	"loads_save\x18\xae\x03 \x01(\bR\tloadsSave\x12\x14\n" +
 	"\x05stuck\x18( \x01(\bR\x05stuck\x12!\n" +
 	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\x12!\n" +
 	"\funsent_bytes\x18* \x01(\x03R\vunsentBytes\x12\"\n" +
@@ -3696,14 +3714,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9f\x02\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
 	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x18\n" +
-	"\ahandout\x18/ \x01(\x06R\ahandout\x12(\n" +
+	"\ahandout\x18/ \x01(\x06R\ahandout\x12\x16\n" +
+	"\x06ran_on\x18\xaf\x03 \x01(\bR\x05ranOn\x12(\n" +
 	"\x0ffork_capability\x18\xae\x03 \x01(\tR\x0eforkCapability\x12\x19\n" +
 	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\x12\x14\n" +
 	"\x05heard\x18\a \x03(\tR\x05heard\"\x7f\n" +
